@@ -1,0 +1,57 @@
+// Package kv stores the state of a node's replicas, each in a key space of its own.
+//
+// It keeps no write-ahead log: the Raft log is that. After a crash every space
+// is as it was at one of its commits, no earlier than the last Flush, and the
+// replica replays its Raft log from there.
+//
+// A failed or corrupt read must never pass for an absent key, so no read or
+// write returns an error: the engine calls its owner's fatal function, which
+// does not return.
+package kv
+
+// Engine holds all of a node's spaces. It is safe for concurrent use.
+type Engine interface {
+	// Space opens a space, which is empty if nothing was ever committed to it.
+	// A space is open at most once at a time.
+	Space(id uint64) Space
+	// Spaces lists the spaces that hold any key.
+	Spaces() []uint64
+	// Drop deletes a space that is not open.
+	Drop(id uint64)
+	// Flush returns once every earlier commit is durable. It blocks on the disk.
+	Flush()
+	Close() error
+}
+
+// Reader reads ordered keys. The bytes that it hands out are valid only until
+// the visitor returns.
+type Reader interface {
+	// Get returns a copy of the key's value, or nil. No value is empty.
+	Get(key []byte) []byte
+	// Scan visits the keys in [lo, hi) in order until visit returns false. A
+	// nil bound is the space's own. The visitor must not write.
+	Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool)
+}
+
+// Space is one replica's keys, used by one goroutine at a time. Its reads see
+// its writes at once; others see them, atomically, at Commit. It copies what
+// it is given.
+type Space interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(lo, hi []byte)
+	// Pending returns how many bytes have been written since the last Commit.
+	Pending() int
+	Commit()
+	// Snapshot returns the space as of its last Commit.
+	Snapshot() Snapshot
+	// Close discards what is not committed.
+	Close()
+}
+
+// Snapshot is a fixed view of a space, which any goroutine may read.
+type Snapshot interface {
+	Reader
+	Close()
+}

@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Request is a request that a shard has yet to answer. The host answers it
+// itself at its deadline, or when the leader's term ends.
+type Request struct {
+	*wire.Request
+	// From is the caller, or zero for a client.
+	From Address
+	// Deadline is on the clock of Env.Now.
+	Deadline time.Duration
+	// Proposed must be set once the request may yet take effect. From then on
+	// the host says OUTCOME_UNKNOWN instead of "nothing was written".
+	Proposed bool
+	// Late, if set, gives the error for a missed deadline, instead of UNAVAILABLE.
+	Late func() *api.Error
+
+	respond func(*wire.Reply)
+}
+
+// NewRequest makes a request whose first answer goes to respond.
+func NewRequest(req *wire.Request, from Address, deadline time.Duration, respond func(*wire.Reply)) *Request {
+	return &Request{Request: req, From: from, Deadline: deadline, respond: respond}
+}
+
+// Answered reports whether nobody waits for the request any more.
+func (r *Request) Answered() bool { return r.respond == nil }
+
+// Reply answers the request, unless it has been answered.
+func (r *Request) Reply(reply *wire.Reply) {
+	if respond := r.respond; respond != nil {
+		r.respond = nil
+		respond(reply)
+	}
+}
+
+// Fail answers the request with an error.
+func (r *Request) Fail(err *api.Error) { r.Reply(&wire.Reply{Error: err}) }

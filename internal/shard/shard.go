@@ -1,0 +1,114 @@
+// Package shard is the contract between the replica host and the three state
+// machines that it runs: base, index and catalog. The host knows nothing of
+// records or indexes, and the machines know nothing of Raft or sockets.
+//
+// A shard has two halves. Its Machine is the replicated state, alike on every
+// replica and changed only by Apply. Its Leader is everything that one leader
+// keeps in memory for one term: latches, waiters, subscriptions. When the term
+// ends the host drops the Leader, answers its open requests and calls none of
+// its callbacks again, so a Leader has no code for losing office.
+//
+// Everything here runs on the shard's lane, one call at a time, and must not
+// block, start a goroutine, read a real clock or depend on the order of a map.
+// That is what lets the simulation replay a seed.
+package shard
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// TickInterval is how often the host calls Tick.
+const TickInterval = 50 * time.Millisecond
+
+// Opener makes a shard's machine from its space and the last result of State,
+// which is nil for a new shard. Keys that begin with a zero byte are the host's.
+type Opener func(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) Machine
+
+// Machine is a shard's replicated state.
+type Machine interface {
+	// Begin is called before the first command of each term is applied.
+	Begin(term uint64)
+	// Apply carries out a committed command. The result goes to its proposer.
+	// The command's bytes never change, so the machine may keep them.
+	Apply(command []byte) any
+	// State returns what the machine keeps in memory. The host stores it, and
+	// the applied position, in one batch with the writes to the space.
+	State() []byte
+	// Lead is called once this replica leads and has applied every earlier term.
+	Lead(Term) Leader
+	// Follow offers a request to a replica that does not lead. It returns false
+	// to have the caller sent on to the leader.
+	Follow(Env, *Request) bool
+}
+
+// Leader serves a shard for one term.
+type Leader interface {
+	Serve(*Request)
+	Tick()
+	// Report fills in the machine's part.
+	Report(*wire.Report)
+}
+
+// Env is the world as a shard sees it.
+type Env interface {
+	// Now is the time since the node started, on a clock that never jumps.
+	Now() time.Duration
+	// Wall may jump either way, but also runs while the machine is suspended.
+	Wall() time.Time
+	Rand() *rand.Rand
+	Log() *slog.Logger
+	// View is the node's copy of the catalog. It never goes back, and always
+	// knows of the shard unless the shard is about to be removed.
+	View() *topology.View
+	After(d time.Duration, f func())
+	// Call sends a request to a shard's leader, and follows it through
+	// failovers, so the request may arrive many times. Done is called exactly
+	// once, never from within Call, and with UNAVAILABLE after the timeout. A
+	// request belongs to the callee from then on, and a reply to the caller.
+	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	// Tell sends a request once, and wants no reply.
+	Tell(to Address, req *wire.Request)
+}
+
+// Term is an Env for a leader.
+type Term interface {
+	Env
+	Number() uint64
+	// Propose logs a command. Commands apply in the order proposed, and done,
+	// unless nil, gets each one's result before the next is applied.
+	Propose(command []byte, done func(result any))
+	// Confirm calls done once a majority has, after this call, acknowledged
+	// this leader, and all that was committed before is applied: a ReadIndex.
+	Confirm(done func())
+	// Background runs job when the lane can spare the time. Until job calls
+	// finish, it counts against the lane's bound on such work.
+	Background(job func(finish func()))
+}
+
+// Address names a shard's replica on one node. Shard 0 is the node's Agent.
+type Address struct{ Node, Shard uint32 }
+
+// Agent speaks for the node as a whole. It runs on a lane as a Leader does.
+type Agent interface {
+	Serve(*Request)
+	Tick()
+}
+
+// AgentEnv is an Env for an agent.
+type AgentEnv interface {
+	Env
+	// SetView makes the host create and remove replicas to match a newer catalog.
+	SetView(*topology.View)
+	// Reports returns what this node's replicas last reported, by shard id,
+	// and how many replicas it has. The reports must not be changed.
+	Reports() (reports []*wire.Report, replicas int)
+	// Offload runs work that blocks on the disk off the lane, then done on it.
+	Offload(work, done func())
+}

@@ -1,0 +1,126 @@
+// Package topology is a copy of the catalog: which nodes, tables, indexes and
+// shards there are. Nodes and clients each keep one, and route by it, so that
+// the catalog itself stays off the data path.
+package topology
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// View is the catalog at one version. Neither it nor the objects in it ever
+// change, so any goroutine may read it. The zero View is an empty catalog.
+type View struct {
+	Cluster uint64
+	Version uint64
+
+	nodes  map[uint32]*api.Node
+	tables map[uint32]*api.Table
+	shards map[uint32]*api.Shard
+	named  map[string]*api.Table
+}
+
+// Apply returns the view that a delta leads to. That is v itself if the delta
+// has nothing new, or starts beyond v.
+func (v *View) Apply(d *api.Delta) *View {
+	if d.Version <= v.Version || d.Since > v.Version {
+		return v
+	}
+	from := v
+	if d.Since == 0 {
+		from = &View{}
+	}
+	next := &View{
+		Cluster: d.Cluster,
+		Version: d.Version,
+		nodes:   merge(from.nodes, d.Nodes, d.RemovedNodes),
+		tables:  merge(from.tables, d.Tables, d.RemovedTables),
+		shards:  merge(from.shards, d.Shards, d.RemovedShards),
+		named:   map[string]*api.Table{},
+	}
+	for _, t := range next.tables {
+		if !t.Dropping {
+			next.named[t.Name] = t
+		}
+	}
+	return next
+}
+
+// Whole returns the delta that makes v from nothing.
+func (v *View) Whole() *api.Delta {
+	return &api.Delta{Cluster: v.Cluster, Version: v.Version, Nodes: v.Nodes(), Tables: v.Tables(), Shards: v.Shards()}
+}
+
+// Node returns a node, or nil.
+func (v *View) Node(id uint32) *api.Node { return v.nodes[id] }
+
+// Table returns a table, or nil.
+func (v *View) Table(id uint32) *api.Table { return v.tables[id] }
+
+// TableNamed returns the table that has a name now, or nil.
+func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
+
+// Shard returns a shard, or nil.
+func (v *View) Shard(id uint32) *api.Shard { return v.shards[id] }
+
+// Nodes returns all nodes, by id.
+func (v *View) Nodes() []*api.Node { return sorted(v.nodes) }
+
+// Tables returns all tables, by id.
+func (v *View) Tables() []*api.Table { return sorted(v.tables) }
+
+// Shards returns all shards, by id.
+func (v *View) Shards() []*api.Shard { return sorted(v.shards) }
+
+// IndexNamed returns the newest build that has a name and is not being taken away, or nil.
+func IndexNamed(t *api.Table, name string) *api.Index {
+	for _, x := range slices.Backward(t.GetIndexes()) {
+		if x.Name == name && x.State != api.Index_RETIRING && x.State != api.Index_DROPPING {
+			return x
+		}
+	}
+	return nil
+}
+
+// Build returns one of a table's builds, or nil.
+func Build(t *api.Table, build uint32) *api.Index {
+	for _, x := range t.GetIndexes() {
+		if x.Build == build {
+			return x
+		}
+	}
+	return nil
+}
+
+// Locate returns the position of the range that holds a hash.
+func Locate(ranges []*api.Range, hash uint64) int {
+	return sort.Search(len(ranges), func(i int) bool { return ranges[i].Start > hash }) - 1
+}
+
+type object interface{ GetId() uint32 }
+
+func merge[T object](old map[uint32]T, changed []T, removed []uint32) map[uint32]T {
+	if len(changed)+len(removed) == 0 {
+		return old
+	}
+	next := make(map[uint32]T, len(old)+len(changed))
+	maps.Copy(next, old)
+	for _, o := range changed {
+		next[o.GetId()] = o
+	}
+	for _, id := range removed {
+		delete(next, id)
+	}
+	return next
+}
+
+func sorted[T object](m map[uint32]T) []T {
+	all := make([]T, 0, len(m))
+	for _, id := range slices.Sorted(maps.Keys(m)) {
+		all = append(all, m[id])
+	}
+	return all
+}

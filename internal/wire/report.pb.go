@@ -39,8 +39,10 @@ type Report struct {
 	SettledVersion uint64       `protobuf:"varint,5,opt,name=settled_version,json=settledVersion,proto3" json:"settled_version,omitempty"`
 	Base           *BaseReport  `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	Index          *IndexReport `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leaving members that the shard's log has removed, or will never add.
+	Removed       []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -118,6 +120,13 @@ func (x *Report) GetBase() *BaseReport {
 func (x *Report) GetIndex() *IndexReport {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *Report) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -362,7 +371,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\"\x8c\x02\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\"\xa6\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -371,7 +380,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x10healthy_replicas\x18\x04 \x01(\rR\x0fhealthyReplicas\x12'\n" +
 	"\x0fsettled_version\x18\x05 \x01(\x04R\x0esettledVersion\x12/\n" +
 	"\x04base\x18\x06 \x01(\v2\x1b.ledgerline.wire.BaseReportR\x04base\x122\n" +
-	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\"\x95\x01\n" +
+	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12\x18\n" +
+	"\aremoved\x18\b \x03(\x04R\aremoved\"\x95\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +

@@ -87,7 +87,10 @@ type AlterRequest struct {
 	//	*AlterRequest_Spread
 	//	*AlterRequest_DrainNode
 	//	*AlterRequest_UndrainNode
-	Change        isAlterRequest_Change `protobuf_oneof:"change"`
+	Change isAlterRequest_Change `protobuf_oneof:"change"`
+	// Random, and the same for every try of one change, so that a late try
+	// cannot undo a later change. The node draws one if it is 0.
+	RequestId     uint64 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +211,13 @@ func (x *AlterRequest) GetUndrainNode() string {
 		}
 	}
 	return ""
+}
+
+func (x *AlterRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type isAlterRequest_Change interface {
@@ -1007,7 +1017,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\"<\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xf0\x03\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\x8f\x04\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -1021,7 +1031,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spread\x18\a \x01(\v2\x1c.ledgerline.v1.DeclareSpreadH\x00R\x06spread\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\b \x01(\tH\x00R\tdrainNode\x12#\n" +
-	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNodeB\b\n" +
+	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\x06R\trequestIdB\b\n" +
 	"\x06change\"K\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

@@ -45,6 +45,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 		return (*AlterRequest)(nil)
 	}
 	r := new(AlterRequest)
+	r.RequestId = m.RequestId
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
 	}
@@ -454,6 +455,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		}).EqualVT(that.Change) {
 			return false
 		}
+	}
+	if this.RequestId != that.RequestId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1132,6 +1136,12 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x51
 	}
 	return len(dAtA) - i, nil
 }
@@ -2013,6 +2023,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.RequestId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2846,6 +2859,16 @@ func (m *AlterRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Change = &AlterRequest_UndrainNode{UndrainNode: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5005,6 +5028,16 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Change = &AlterRequest_UndrainNode{UndrainNode: stringValue}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	api "github.com/ledgerline/ledgerline/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -21,8 +22,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// CatalogRequest goes to the catalog shard, except for a poke. Each may arrive
+// twice, or late.
 type CatalogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Op:
+	//
+	//	*CatalogRequest_Join
+	//	*CatalogRequest_Heartbeat
+	//	*CatalogRequest_Read
+	//	*CatalogRequest_Alter
+	//	*CatalogRequest_IndexStatus
+	//	*CatalogRequest_Status
+	//	*CatalogRequest_Poke
+	Op            isCatalogRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,8 +70,135 @@ func (*CatalogRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *CatalogRequest) GetOp() isCatalogRequest_Op {
+	if x != nil {
+		return x.Op
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetJoin() *Join {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Heartbeat); ok {
+			return x.Heartbeat
+		}
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetRead() *api.CatalogRequest {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Read); ok {
+			return x.Read
+		}
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetAlter() *api.AlterRequest {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Alter); ok {
+			return x.Alter
+		}
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetIndexStatus() *api.IndexName {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_IndexStatus); ok {
+			return x.IndexStatus
+		}
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetStatus() *api.StatusRequest {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Status); ok {
+			return x.Status
+		}
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetPoke() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Poke); ok {
+			return x.Poke
+		}
+	}
+	return 0
+}
+
+type isCatalogRequest_Op interface {
+	isCatalogRequest_Op()
+}
+
+type CatalogRequest_Join struct {
+	// Answered with `node` and the whole `delta`.
+	Join *Join `protobuf:"bytes,1,opt,name=join,proto3,oneof"`
+}
+
+type CatalogRequest_Heartbeat struct {
+	// Answered with `delta`, if there is news, and `resend`.
+	Heartbeat *Heartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3,oneof"`
+}
+
+type CatalogRequest_Read struct {
+	// Answered with `delta` by a confirmed leader.
+	Read *api.CatalogRequest `protobuf:"bytes,3,opt,name=read,proto3,oneof"`
+}
+
+type CatalogRequest_Alter struct {
+	Alter *api.AlterRequest `protobuf:"bytes,4,opt,name=alter,proto3,oneof"`
+}
+
+type CatalogRequest_IndexStatus struct {
+	IndexStatus *api.IndexName `protobuf:"bytes,5,opt,name=index_status,json=indexStatus,proto3,oneof"`
+}
+
+type CatalogRequest_Status struct {
+	Status *api.StatusRequest `protobuf:"bytes,6,opt,name=status,proto3,oneof"`
+}
+
+type CatalogRequest_Poke struct {
+	// Tells a node's agent that the catalog has reached this version.
+	Poke uint64 `protobuf:"varint,7,opt,name=poke,proto3,oneof"`
+}
+
+func (*CatalogRequest_Join) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_Heartbeat) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_Read) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_Alter) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_IndexStatus) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_Status) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_Poke) isCatalogRequest_Op() {}
+
 type CatalogReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Delta *api.Delta             `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	Node  uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The leader lacks the earlier heartbeats, so the next must be whole.
+	Resend        bool                  `protobuf:"varint,3,opt,name=resend,proto3" json:"resend,omitempty"`
+	Alter         *api.AlterReply       `protobuf:"bytes,4,opt,name=alter,proto3" json:"alter,omitempty"`
+	IndexStatus   *api.IndexStatusReply `protobuf:"bytes,5,opt,name=index_status,json=indexStatus,proto3" json:"index_status,omitempty"`
+	Status        *api.StatusReply      `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,13 +233,559 @@ func (*CatalogReply) Descriptor() ([]byte, []int) {
 	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *CatalogReply) GetDelta() *api.Delta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *CatalogReply) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *CatalogReply) GetResend() bool {
+	if x != nil {
+		return x.Resend
+	}
+	return false
+}
+
+func (x *CatalogReply) GetAlter() *api.AlterReply {
+	if x != nil {
+		return x.Alter
+	}
+	return nil
+}
+
+func (x *CatalogReply) GetIndexStatus() *api.IndexStatusReply {
+	if x != nil {
+		return x.IndexStatus
+	}
+	return nil
+}
+
+func (x *CatalogReply) GetStatus() *api.StatusReply {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// Join asks for a store's node id. The same store always gets the same one.
+type Join struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name, store, addresses and zone.
+	Node          *api.Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Run           uint64    `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Join) GetNode() *api.Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *Join) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+type Heartbeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Rises by one with each heartbeat of a run.
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The version of the node's copy of the catalog.
+	Version  uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Replicas uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// `reports` has every report. Otherwise it has those that changed since the
+	// last heartbeat, and `ended` has the shards that no longer report.
+	Whole   bool      `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	Reports []*Report `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
+	Ended   []uint32  `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	// The node's addresses and zone, if its copy of the catalog has others.
+	Moved         *api.Node `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Heartbeat) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Heartbeat) GetReports() []*Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetEnded() []uint32 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetMoved() *api.Node {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
+// CatalogChange is the catalog's one command. Its leader has made every decision.
+type CatalogChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if no object changes.
+	Delta         *api.Delta      `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
+	Last          *LastIds        `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Outcomes      []*AlterOutcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogChange) Reset() {
+	*x = CatalogChange{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogChange) ProtoMessage() {}
+
+func (x *CatalogChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
+func (*CatalogChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CatalogChange) GetDelta() *api.Delta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetLast() *LastIds {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetOutcomes() []*AlterOutcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+// LastIds holds the highest ids ever given out.
+type LastIds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Table         uint32                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Build         uint32                 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
+	Shard         uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	Replica       uint64                 `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastIds) Reset() {
+	*x = LastIds{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastIds) ProtoMessage() {}
+
+func (x *LastIds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastIds.ProtoReflect.Descriptor instead.
+func (*LastIds) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastIds) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *LastIds) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *LastIds) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *LastIds) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LastIds) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+// AlterOutcome is how an AlterRequest was decided, kept to answer its repeats.
+type AlterOutcome struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// An Error's code and message, if it was refused.
+	Code    uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// What it was about.
+	Table         uint32 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
+	Build         uint32 `protobuf:"varint,5,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlterOutcome) Reset() {
+	*x = AlterOutcome{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlterOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlterOutcome) ProtoMessage() {}
+
+func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlterOutcome.ProtoReflect.Descriptor instead.
+func (*AlterOutcome) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AlterOutcome) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AlterOutcome) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *AlterOutcome) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *AlterOutcome) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *AlterOutcome) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+// CatalogState is the part of the catalog that is stored with every batch.
+type CatalogState struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Last    *LastIds               `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// How many outcomes were ever recorded.
+	Outcomes      uint64 `protobuf:"varint,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogState) Reset() {
+	*x = CatalogState{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogState) ProtoMessage() {}
+
+func (x *CatalogState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogState.ProtoReflect.Descriptor instead.
+func (*CatalogState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CatalogState) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *CatalogState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CatalogState) GetLast() *LastIds {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *CatalogState) GetOutcomes() uint64 {
+	if x != nil {
+		return x.Outcomes
+	}
+	return 0
+}
+
 var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\"\x10\n" +
-	"\x0eCatalogRequest\"\x0e\n" +
-	"\fCatalogReplyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xf6\x02\n" +
+	"\x0eCatalogRequest\x12+\n" +
+	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
+	"\x04read\x18\x03 \x01(\v2\x1d.ledgerline.v1.CatalogRequestH\x00R\x04read\x123\n" +
+	"\x05alter\x18\x04 \x01(\v2\x1b.ledgerline.v1.AlterRequestH\x00R\x05alter\x12=\n" +
+	"\findex_status\x18\x05 \x01(\v2\x18.ledgerline.v1.IndexNameH\x00R\vindexStatus\x126\n" +
+	"\x06status\x18\x06 \x01(\v2\x1c.ledgerline.v1.StatusRequestH\x00R\x06status\x12\x14\n" +
+	"\x04poke\x18\a \x01(\x04H\x00R\x04pokeB\x04\n" +
+	"\x02op\"\x8f\x02\n" +
+	"\fCatalogReply\x12*\n" +
+	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
+	"\x06resend\x18\x03 \x01(\bR\x06resend\x12/\n" +
+	"\x05alter\x18\x04 \x01(\v2\x19.ledgerline.v1.AlterReplyR\x05alter\x12B\n" +
+	"\findex_status\x18\x05 \x01(\v2\x1f.ledgerline.v1.IndexStatusReplyR\vindexStatus\x122\n" +
+	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"A\n" +
+	"\x04Join\x12'\n" +
+	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\x8d\x02\n" +
+	"\tHeartbeat\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
+	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x14\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\x121\n" +
+	"\areports\x18\a \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12\x14\n" +
+	"\x05ended\x18\b \x03(\rR\x05ended\x12)\n" +
+	"\x05moved\x18\t \x01(\v2\x13.ledgerline.v1.NodeR\x05moved\"\xa4\x01\n" +
+	"\rCatalogChange\x12*\n" +
+	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
+	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x1d.ledgerline.wire.AlterOutcomeR\boutcomes\"y\n" +
+	"\aLastIds\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\rR\x05table\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\rR\x05build\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
+	"\areplica\x18\x05 \x01(\x04R\areplica\"\x87\x01\n" +
+	"\fAlterOutcome\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\rR\x05table\x12\x14\n" +
+	"\x05build\x18\x05 \x01(\rR\x05build\"\x8c\x01\n" +
+	"\fCatalogState\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
+	"\x04last\x18\x03 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x12\x1a\n" +
+	"\boutcomes\x18\x04 \x01(\x04R\boutcomesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_catalog_proto_rawDescOnce sync.Once
@@ -113,17 +799,50 @@ func file_internal_wire_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_wire_catalog_proto_rawDescData
 }
 
-var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_catalog_proto_goTypes = []any{
-	(*CatalogRequest)(nil), // 0: ledgerline.wire.CatalogRequest
-	(*CatalogReply)(nil),   // 1: ledgerline.wire.CatalogReply
+	(*CatalogRequest)(nil),       // 0: ledgerline.wire.CatalogRequest
+	(*CatalogReply)(nil),         // 1: ledgerline.wire.CatalogReply
+	(*Join)(nil),                 // 2: ledgerline.wire.Join
+	(*Heartbeat)(nil),            // 3: ledgerline.wire.Heartbeat
+	(*CatalogChange)(nil),        // 4: ledgerline.wire.CatalogChange
+	(*LastIds)(nil),              // 5: ledgerline.wire.LastIds
+	(*AlterOutcome)(nil),         // 6: ledgerline.wire.AlterOutcome
+	(*CatalogState)(nil),         // 7: ledgerline.wire.CatalogState
+	(*api.CatalogRequest)(nil),   // 8: ledgerline.v1.CatalogRequest
+	(*api.AlterRequest)(nil),     // 9: ledgerline.v1.AlterRequest
+	(*api.IndexName)(nil),        // 10: ledgerline.v1.IndexName
+	(*api.StatusRequest)(nil),    // 11: ledgerline.v1.StatusRequest
+	(*api.Delta)(nil),            // 12: ledgerline.v1.Delta
+	(*api.AlterReply)(nil),       // 13: ledgerline.v1.AlterReply
+	(*api.IndexStatusReply)(nil), // 14: ledgerline.v1.IndexStatusReply
+	(*api.StatusReply)(nil),      // 15: ledgerline.v1.StatusReply
+	(*api.Node)(nil),             // 16: ledgerline.v1.Node
+	(*Report)(nil),               // 17: ledgerline.wire.Report
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
+	3,  // 1: ledgerline.wire.CatalogRequest.heartbeat:type_name -> ledgerline.wire.Heartbeat
+	8,  // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
+	9,  // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
+	10, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
+	11, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
+	12, // 6: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
+	13, // 7: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
+	14, // 8: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
+	15, // 9: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
+	16, // 10: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
+	17, // 11: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
+	16, // 12: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
+	12, // 13: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	5,  // 14: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	6,  // 15: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	5,  // 16: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }
@@ -131,13 +850,23 @@ func file_internal_wire_catalog_proto_init() {
 	if File_internal_wire_catalog_proto != nil {
 		return
 	}
+	file_internal_wire_report_proto_init()
+	file_internal_wire_catalog_proto_msgTypes[0].OneofWrappers = []any{
+		(*CatalogRequest_Join)(nil),
+		(*CatalogRequest_Heartbeat)(nil),
+		(*CatalogRequest_Read)(nil),
+		(*CatalogRequest_Alter)(nil),
+		(*CatalogRequest_IndexStatus)(nil),
+		(*CatalogRequest_Status)(nil),
+		(*CatalogRequest_Poke)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_catalog_proto_rawDesc), len(file_internal_wire_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

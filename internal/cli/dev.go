@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/local"
+)
+
+func devCommand() *cobra.Command {
+	var cfg local.Config
+	cmd := &cobra.Command{
+		Use:   "dev [-- NODE FLAGS]",
+		Short: "Run a cluster of node processes on this machine",
+		Long: `Starts node processes on loopback and stays in the foreground. Once the cluster
+serves, it writes DIR/cluster.json. Nodes that die are not restarted, and none
+outlives this command. Run again on the same folder, it resumes, on the same ports.`,
+		Example: `  ledgerline dev
+  ledgerline dev --nodes 9 --zones 3 --dir /tmp/nine -- --away-after 30s`,
+		RunE: func(cmd *cobra.Command, nodeFlags []string) error {
+			out := cmd.OutOrStdout()
+			cfg.Args = func(int) []string { return nodeFlags }
+			cfg.Died = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), err) }
+			began := time.Now()
+			cluster, err := local.Start(cmd.Context(), cfg)
+			if err != nil {
+				return err
+			}
+			defer cluster.Stop()
+
+			nodes := cluster.Nodes()
+			fmt.Fprintf(out, "%d nodes serve after %s. Ctrl-C stops them.\n", len(nodes), time.Since(began).Round(10*time.Millisecond))
+			fmt.Fprintf(out, "  gRPC   %s\n  HTTP   http://%s\n", nodes[0].GRPC, nodes[0].HTTP)
+			fmt.Fprintf(out, "  nodes  %s\n  logs   %s\n", filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"))
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
+	flags.StringVar(&cfg.Dir, "dir", "ledgerline-data", "the folder for their data and logs")
+	flags.IntVar(&cfg.Port, "port", 7100, "the first port; each node takes two, gRPC then HTTP (0 picks free ones)")
+	flags.IntVar(&cfg.Zones, "zones", 0, "how many zones to deal the nodes into")
+	return cmd
+}

@@ -1,0 +1,52 @@
+// Package cli is the ledgerline command. Each subcommand has a file of its own,
+// which parses flags and prints results; the work is done in other packages.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs the command line and returns the exit code. The first SIGINT or
+// SIGTERM cancels the command's context, and a second one ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "ledgerline:", err)
+		return 1
+	}
+	return 0
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "ledgerline",
+		Short:         "A sharded record store with global secondary indexes",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	addGroup(root, "Run a cluster:",
+		devCommand(),
+	)
+	addGroup(root, "Use a cluster:")// status, table, index, get, put, query, ...
+
+	addGroup(root, "Measure and test:")// bench, chaos
+
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, c := range commands {
+		c.GroupID = title
+		root.AddCommand(c)
+	}
+}

@@ -1,0 +1,44 @@
+package local
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/internal/budget"
+)
+
+// maxFounders bounds --peers. The other nodes join through the founders.
+const maxFounders = 9
+
+// plan says where node i lives and how it is started.
+func (c *Cluster) plan(i int) Node {
+	name := fmt.Sprintf("n%d", i+1)
+	n := Node{
+		Name: name,
+		GRPC: loopback(c.ports.first[i]),
+		HTTP: loopback(c.ports.first[i] + 1),
+		Dir:  c.path(name),
+		Log:  c.path(filepath.Join("logs", name+".log")),
+	}
+	var founders []string
+	for _, port := range c.ports.first[:min(c.cfg.Nodes, maxFounders)] {
+		founders = append(founders, loopback(port))
+	}
+	cores := (runtime.GOMAXPROCS(0) + c.cfg.Nodes - 1) / c.cfg.Nodes
+	n.Argv = []string{
+		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir,
+		"--listen", n.GRPC, "--http", n.HTTP, "--peers", strings.Join(founders, ","),
+		"--cores", strconv.Itoa(cores),
+		"--memory", fmt.Sprintf("%dMiB", max(budget.DefaultMemory()/int64(c.cfg.Nodes), budget.MinMemory)>>20),
+	}
+	if c.cfg.Zones > 0 {
+		n.Argv = append(n.Argv, "--zone", fmt.Sprintf("z%d", i%c.cfg.Zones+1))
+	}
+	if c.cfg.Args != nil {
+		n.Argv = append(n.Argv, c.cfg.Args(i)...)
+	}
+	return n
+}

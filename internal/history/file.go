@@ -1,0 +1,93 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+)
+
+const format = 1
+
+// line is one line of a saved history, with one field set.
+type line struct {
+	Table *Table `json:"table,omitempty"`
+	Index *Index `json:"index,omitempty"`
+	Op    *Op    `json:"op,omitempty"`
+	Event *Event `json:"event,omitempty"`
+	// End holds the format, and says that no call is still open. Without it a
+	// write may be missing, and every record that it wrote would look invented.
+	End int `json:"end,omitempty"`
+}
+
+// Recorder saves a history as JSON Lines while it happens. It may be used from
+// many goroutines, and keeps its first error for End.
+type Recorder struct {
+	mu  sync.Mutex
+	out *bufio.Writer
+	err error
+}
+
+// NewRecorder starts a history.
+func NewRecorder(w io.Writer) *Recorder { return &Recorder{out: bufio.NewWriter(w)} }
+
+// Table records a table.
+func (r *Recorder) Table(t Table) { r.write(line{Table: &t}) }
+
+// Index records an index.
+func (r *Recorder) Index(x Index) { r.write(line{Index: &x}) }
+
+// Op records a finished call.
+func (r *Recorder) Op(op *Op) { r.write(line{Op: op}) }
+
+// Event records a line of the timeline.
+func (r *Recorder) Event(e Event) { r.write(line{Event: &e}) }
+
+// End completes the history. Every call must have been recorded by then.
+func (r *Recorder) End() error {
+	r.write(line{End: format})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.err, r.out.Flush())
+}
+
+func (r *Recorder) write(l line) {
+	text, err := json.Marshal(l)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		_, err = r.out.Write(append(text, '\n'))
+	}
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// Read reads what a Recorder saved.
+func Read(r io.Reader) (*History, error) {
+	h := &History{}
+	d := json.NewDecoder(r)
+	for n := 1; ; n++ {
+		var l line
+		switch err := d.Decode(&l); {
+		case errors.Is(err, io.EOF):
+			return nil, errors.New("the history has no end: its recorder did not finish")
+		case err != nil:
+			return nil, fmt.Errorf("line %d: %w", n, err)
+		case l.Op != nil:
+			h.Ops = append(h.Ops, l.Op)
+		case l.Event != nil:
+			h.Events = append(h.Events, *l.Event)
+		case l.Table != nil:
+			h.Tables = append(h.Tables, *l.Table)
+		case l.Index != nil:
+			h.Indexes = append(h.Indexes, *l.Index)
+		case l.End == format:
+			return h, nil
+		default:
+			return nil, fmt.Errorf("line %d is not of format %d", n, format)
+		}
+	}
+}

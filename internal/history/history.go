@@ -1,0 +1,80 @@
+// Package history holds what clients sent to a cluster and what they got back.
+// It is the only thing that the checkers see, and it knows only the public API.
+//
+// A history starts from empty tables and holds every write sent to them, also
+// those that got no answer. Times are passed in, and come from the clients'
+// clocks alone, so nothing that happens to a server's clock can bend them.
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+// History is one run. Its operations may be in any order.
+type History struct {
+	Tables  []Table
+	Indexes []Index
+	Ops     []*Op
+	Events  []Event
+}
+
+// Table is a table that was empty when the history began.
+type Table struct {
+	Name string   `json:"name"`
+	Key  []string `json:"key"`
+}
+
+// Index is one build of an index. A history uses each name once.
+type Index struct {
+	Table           string   `json:"table"`
+	Name            string   `json:"name"`
+	Partition       []string `json:"partition"`
+	Sort            []string `json:"sort,omitempty"`
+	Where           Record   `json:"where,omitempty"`
+	Include         []string `json:"include,omitempty"`
+	Unique          bool     `json:"unique,omitempty"`
+	CaseInsensitive bool     `json:"case_insensitive,omitempty"`
+	// Online says that the index was built while writes went on, so that the
+	// promises hold from its first answer. Any other was ready before the first write.
+	Online bool `json:"online,omitempty"`
+}
+
+// Event is a line of the timeline, such as a fault. No check depends on it.
+type Event struct {
+	At   time.Duration `json:"at"`
+	Text string        `json:"text"`
+}
+
+// Merge joins histories that were recorded on different machines, whose clocks
+// were each within uncertainty of the true time. It widens every operation by
+// that much at both ends, in place, so that no order is claimed that is not certain.
+func Merge(uncertainty time.Duration, parts ...*History) *History {
+	all := &History{}
+	for _, part := range parts {
+		for _, t := range part.Tables {
+			if !slices.ContainsFunc(all.Tables, func(u Table) bool { return u.Name == t.Name }) {
+				all.Tables = append(all.Tables, t)
+			}
+		}
+		for _, x := range part.Indexes {
+			if !slices.ContainsFunc(all.Indexes, func(y Index) bool { return y.Table == x.Table && y.Name == x.Name }) {
+				all.Indexes = append(all.Indexes, x)
+			}
+		}
+		for _, op := range part.Ops {
+			op.Sent -= uncertainty
+			op.Done += uncertainty
+		}
+		all.Ops = append(all.Ops, part.Ops...)
+		all.Events = append(all.Events, part.Events...)
+	}
+	return all
+}
+
+// Clock returns a clock for a recorder: the time since 1970 as of this call,
+// carried forward by the monotonic clock, so that it never jumps.
+func Clock() func() time.Duration {
+	start := time.Now()
+	return func() time.Duration { return time.Duration(start.UnixNano()) + time.Since(start) }
+}

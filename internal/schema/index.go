@@ -1,0 +1,160 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// MaxEntryKeyBytes bounds an entry's key.
+const MaxEntryKeyBytes = 4 << 10
+
+// Index is an index's definition, prepared for use. It never changes.
+type Index struct {
+	def *api.IndexDefinition
+	// names lists every field that an entry has, once. The rest refer to it by position.
+	names   []string
+	indexed []int // the partition fields, then the sort fields
+	where   []whereTerm
+	// identity ties a cursor to this order of this table, in whichever build.
+	identity uint64
+}
+
+type whereTerm struct {
+	condition
+	at int
+}
+
+// Entry is what an index holds for one record.
+type Entry struct {
+	// Key is the value (the partition fields), then from SortAt the sort
+	// fields, then from RecordAt the record's key. In a unique index SortAt
+	// equals RecordAt.
+	Key              []byte
+	SortAt, RecordAt int
+	// Fields has the key, indexed, where and included fields, in an order that
+	// does not depend on the record's. It is nil in a unique index.
+	Fields record.Doc
+}
+
+// NewIndex prepares a definition that has passed CheckIndex.
+func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
+	x := &Index{def: def, identity: Hash(fmt.Appendf(nil, "%d %q %q", table.Id, def.Partition, def.Sort))}
+	for _, name := range table.Key {
+		x.position(name)
+	}
+	for _, name := range slices.Concat(def.Partition, def.Sort) {
+		x.indexed = append(x.indexed, x.position(name))
+	}
+	for name, v := range record.Doc(def.Where).All() {
+		c, _ := newCondition(string(name), api.Condition_EQ, v)
+		x.where = append(x.where, whereTerm{c, x.position(c.field)})
+	}
+	for _, name := range def.Include {
+		x.position(name)
+	}
+	return x
+}
+
+func (x *Index) position(name string) int {
+	if !slices.Contains(x.names, name) {
+		x.names = append(x.names, name)
+	}
+	return slices.Index(x.names, name)
+}
+
+// Entry returns a record's entry, which shares no memory with the record. There
+// is none if an indexed field is absent or null, or the where is unmet. It is an
+// error if the record should have one, but its fields cannot make a key.
+func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
+	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
+	for name, v := range doc.All() {
+		for i := range x.names {
+			if x.names[i] == string(name) {
+				values[i] = v
+				break
+			}
+		}
+	}
+	if !x.covers(values) {
+		return Entry{}, false, nil
+	}
+
+	key, sortAt, err := x.appendIndexed(make([]byte, 0, scratchBytes), values)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	keySize := len(key) + len(recordKey)
+	if keySize > MaxEntryKeyBytes {
+		return Entry{}, false, invalid("the indexed fields %q are too large: with the key, their size may be at most %d bytes",
+			slices.Concat(x.def.Partition, x.def.Sort), MaxEntryKeyBytes)
+	}
+	if x.def.Unique {
+		values = nil
+	}
+	size := keySize
+	for i, v := range values {
+		if v != nil {
+			size += record.FieldSize(x.names[i], v)
+		}
+	}
+	memory := append(append(make([]byte, 0, size), key...), recordKey...)
+	e := Entry{Key: slices.Clip(memory), SortAt: sortAt, RecordAt: len(key)}
+	if !x.def.Unique {
+		e.Fields = memory[keySize:]
+	}
+	for i, v := range values {
+		if v != nil {
+			e.Fields = e.Fields.With(x.names[i], v)
+		}
+	}
+	return e, true, nil
+}
+
+func (x *Index) covers(values []record.Value) bool {
+	for _, at := range x.indexed {
+		if values[at].Kind() == record.KindNull {
+			return false
+		}
+	}
+	for i := range x.where {
+		if term := &x.where[i]; !term.holds(values[term.at]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, sortAt int, err error) {
+	for i, at := range x.indexed {
+		partition := i < len(x.def.Partition)
+		if !partition && x.def.Unique {
+			break
+		}
+		if dst, err = appendValue(dst, values[at], partition && x.def.CaseInsensitive); err != nil {
+			return nil, 0, within("indexed", inField(x.names[at], err))
+		}
+		if partition {
+			sortAt = len(dst)
+		}
+	}
+	return dst, sortAt, nil
+}
+
+// Value checks and encodes a document that has the partition fields and no
+// others. The keys of all matching entries begin with the result.
+func (x *Index) Value(match record.Doc) ([]byte, error) {
+	if err := checkOnly(x.def.Partition, match); err != nil {
+		return nil, within("match", err)
+	}
+	value, err := appendFields(make([]byte, 0, len(match)), x.def.Partition, match, x.def.CaseInsensitive)
+	if err != nil {
+		return nil, within("match", err)
+	}
+	if len(value) > MaxEntryKeyBytes {
+		return nil, invalid("match is too large: its size may be at most %d bytes", MaxEntryKeyBytes)
+	}
+	return slices.Clip(value), nil
+}

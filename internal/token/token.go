@@ -1,0 +1,129 @@
+// Package token spells commit tokens. A token names places in the change logs
+// of one cluster, and a query that carries it reflects every write up to them.
+//
+// Its text is unpadded URL-safe base64 of:
+//
+//	format (1 byte) | cluster (8) | table, shard, LSN (varints), repeated | CRC-32C (4)
+//
+// The checksum catches damage, not forgery. A forged token only makes its
+// bearer wait.
+package token
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	format = 1
+	// maxText leaves room for every shard of several of the largest tables.
+	maxText = 1 << 20
+)
+
+var (
+	encoding   = base64.RawURLEncoding.Strict()
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Token is a set of positions in one cluster.
+type Token struct {
+	Cluster   uint64
+	Positions []Position
+}
+
+// Position is a place in one base shard's change log.
+type Position struct {
+	Table, Shard uint32
+	LSN          uint64
+}
+
+// Encode returns the token for one write.
+func Encode(cluster uint64, table, shard uint32, lsn uint64) string {
+	return Token{cluster, []Position{{table, shard, lsn}}}.String()
+}
+
+// String returns the token's text.
+func (t Token) String() string {
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 96), format), t.Cluster)
+	for _, p := range t.Positions {
+		b = binary.AppendUvarint(b, uint64(p.Table))
+		b = binary.AppendUvarint(b, uint64(p.Shard))
+		b = binary.AppendUvarint(b, p.LSN)
+	}
+	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return string(encoding.AppendEncode(b[len(b):], b))
+}
+
+// Parse reads a token's text. The caller must compare the cluster with its own.
+func Parse(text string) (Token, error) {
+	const head, tail = 1 + 8, 4
+	if len(text) > maxText {
+		return Token{}, damaged()
+	}
+	b, err := encoding.DecodeString(text)
+	if err != nil || len(b) <= head+tail {
+		return Token{}, damaged()
+	}
+	b, sum := b[:len(b)-tail], binary.BigEndian.Uint32(b[len(b)-tail:])
+	if sum != crc32.Checksum(b, castagnoli) {
+		return Token{}, damaged()
+	}
+	if b[0] != format {
+		return Token{}, api.Errorf(api.Error_INVALID, "the token has format %d, which this version does not know", b[0])
+	}
+	t := Token{Cluster: binary.BigEndian.Uint64(b[1:])}
+	for b = b[head:]; len(b) > 0; {
+		var parts [3]uint64
+		for i := range parts {
+			var n int
+			if parts[i], n = binary.Uvarint(b); n <= 0 {
+				return Token{}, damaged()
+			}
+			b = b[n:]
+		}
+		if parts[0] > math.MaxUint32 || parts[1] > math.MaxUint32 {
+			return Token{}, damaged()
+		}
+		t.Positions = append(t.Positions, Position{uint32(parts[0]), uint32(parts[1]), parts[2]})
+	}
+	return t, nil
+}
+
+func damaged() error {
+	return api.Errorf(api.Error_INVALID, "the token is damaged: pass it on exactly as a write returned it")
+}
+
+// Merge returns one token that stands for all the given ones: it has the
+// highest LSN of each shard. The empty string stands for no token.
+func Merge(texts ...string) (string, error) {
+	var all Token
+	for _, text := range texts {
+		if text == "" {
+			continue
+		}
+		t, err := Parse(text)
+		if err != nil {
+			return "", err
+		}
+		if all.Positions != nil && t.Cluster != all.Cluster {
+			return "", api.Errorf(api.Error_INVALID, "the tokens are from different clusters")
+		}
+		all = Token{t.Cluster, append(all.Positions, t.Positions...)}
+	}
+	if all.Positions == nil {
+		return "", nil
+	}
+	slices.SortFunc(all.Positions, func(a, b Position) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.LSN, a.LSN))
+	})
+	all.Positions = slices.CompactFunc(all.Positions, func(a, b Position) bool {
+		return a.Table == b.Table && a.Shard == b.Shard
+	})
+	return all.String(), nil
+}

@@ -1,0 +1,200 @@
+package record
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// JSON has no bytes, so they are written {"$bytes": "base64"}. Check refuses
+// the maps that would look the same, so every document survives a round trip.
+const bytesName = "$bytes"
+
+// FromJSON converts a JSON object, and checks the result as [Check] does.
+// Numbers keep their spelling, and {"$bytes": "base64"} stands for bytes.
+func FromJSON(text []byte) (Doc, error) {
+	doc, err := parse(text, func(p parser) ([]byte, error) {
+		if first, err := p.ReadToken(); err != nil {
+			return nil, err
+		} else if first.Kind() != '{' {
+			return nil, errors.New("want a JSON object")
+		}
+		return p.fields(make(Doc, 0, min(len(text), MaxBytes)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return doc, Check(doc)
+}
+
+// ValueFromJSON is [FromJSON] for a value on its own.
+func ValueFromJSON(text []byte) (Value, error) {
+	v, err := parse(text, func(p parser) ([]byte, error) { return p.value() })
+	if err != nil {
+		return nil, err
+	}
+	return v, CheckValue(v)
+}
+
+type parser struct{ *jsontext.Decoder }
+
+func parse(text []byte, read func(parser) ([]byte, error)) ([]byte, error) {
+	// Check finds repeated names for less.
+	p := parser{jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))}
+	out, err := read(p)
+	if err == nil {
+		if _, end := p.ReadToken(); !errors.Is(end, io.EOF) {
+			err = errors.New("malformed JSON: more follows the end")
+		}
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		err = fmt.Errorf("malformed JSON at byte %d: %w", syntax.ByteOffset, syntax.Err)
+	} else if errors.Is(err, io.EOF) {
+		err = errors.New("malformed JSON: it is empty")
+	}
+	return out, invalid(err)
+}
+
+// fields reads the rest of an object.
+func (p parser) fields(doc Doc) (Doc, error) {
+	for {
+		token, err := p.ReadToken()
+		if err != nil || token.Kind() == '}' {
+			return doc, err
+		}
+		name := token.String()
+		v, err := p.value()
+		if err != nil {
+			return nil, inField([]byte(name), p.StackDepth(), err)
+		}
+		if doc = doc.With(name, v); len(doc) > MaxBytes {
+			return nil, errTooLarge
+		}
+	}
+}
+
+// items reads the rest of an array.
+func (p parser) items() (Value, error) {
+	var list []byte
+	for p.PeekKind() != ']' {
+		v, err := p.value()
+		if err != nil {
+			return nil, err
+		}
+		if list = appendChunk(list, tagItem, []byte(v)); len(list) > MaxBytes {
+			return nil, errTooLarge
+		}
+	}
+	_, err := p.ReadToken()
+	return sized(tagList, list), err
+}
+
+func (p parser) value() (Value, error) {
+	token, err := p.ReadToken()
+	if err != nil {
+		return nil, err
+	}
+	// Bytes take a level in JSON that they do not take in a document.
+	if p.StackDepth() > MaxDepth+1 {
+		return nil, errTooDeep
+	}
+	switch token.Kind() {
+	case 'n':
+		return Null(), nil
+	case 't', 'f':
+		return Bool(token.Bool()), nil
+	case '0':
+		return Number(token.String()), nil
+	case '"':
+		return Text(token.String()), nil
+	case '[':
+		return p.items()
+	}
+	doc, err := p.fields(nil)
+	if name, v, rest, ok := doc.next(); ok && len(rest) == 0 && string(name) == bytesName && v.Kind() == KindText {
+		if b, err := base64.StdEncoding.Strict().AppendDecode(nil, v.Raw()); err == nil {
+			return Bytes(b), nil
+		}
+	}
+	return Map(doc), err
+}
+
+// AppendJSON appends the document as a JSON object.
+func (d Doc) AppendJSON(dst []byte) []byte {
+	dst = append(dst, '{')
+	start := len(dst)
+	for name, v := range d.All() {
+		if len(dst) > start {
+			dst = append(dst, ',')
+		}
+		dst, _ = jsontext.AppendQuote(dst, name) // fails only on what Check refuses
+		dst = v.AppendJSON(append(dst, ':'))
+	}
+	return append(dst, '}')
+}
+
+// AppendJSON appends the value as JSON.
+func (v Value) AppendJSON(dst []byte) []byte {
+	switch v.tag() {
+	case tagBoolean:
+		b, _ := v.Bool()
+		return strconv.AppendBool(dst, b)
+	case tagInteger:
+		n, _ := v.Int()
+		return strconv.AppendInt(dst, n, 10)
+	case tagDecimal:
+		return append(dst, v.Raw()...)
+	case tagText:
+		dst, _ = jsontext.AppendQuote(dst, v.Raw())
+		return dst
+	case tagBinary:
+		dst = append(dst, `{"`+bytesName+`":"`...)
+		return append(base64.StdEncoding.AppendEncode(dst, v.Raw()), `"}`...)
+	case tagMap:
+		return Doc(v.Raw()).AppendJSON(dst)
+	case tagList:
+		dst = append(dst, '[')
+		start := len(dst)
+		for item := range v.Items() {
+			if len(dst) > start {
+				dst = append(dst, ',')
+			}
+			dst = item.AppendJSON(dst)
+		}
+		return append(dst, ']')
+	}
+	return append(dst, "null"...)
+}
+
+// String returns the document as JSON.
+func (d Doc) String() string { return string(d.AppendJSON(nil)) }
+
+// String returns the value as JSON.
+func (v Value) String() string { return string(v.AppendJSON(nil)) }
+
+// MarshalJSON lets a Doc be part of a larger JSON text.
+func (d Doc) MarshalJSON() ([]byte, error) {
+	return d.AppendJSON(make([]byte, 0, len(d)+len(d)/2)), nil
+}
+
+// MarshalJSON lets a Value be part of a larger JSON text.
+func (v Value) MarshalJSON() ([]byte, error) { return v.AppendJSON(nil), nil }
+
+// UnmarshalJSON is [FromJSON]. By convention it does nothing for null.
+func (d *Doc) UnmarshalJSON(text []byte) (err error) {
+	if string(text) != "null" {
+		*d, err = FromJSON(text)
+	}
+	return err
+}
+
+// UnmarshalJSON is [ValueFromJSON].
+func (v *Value) UnmarshalJSON(text []byte) (err error) {
+	*v, err = ValueFromJSON(text)
+	return err
+}

@@ -1,0 +1,105 @@
+package record
+
+import (
+	"bytes"
+	stdjson "encoding/json"
+	"errors"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+)
+
+// sortableTime has a fixed width, so that its text sorts as time does.
+const sortableTime = `"2006-01-02T15:04:05.000000000Z"`
+
+// Go values are converted by way of JSON. That costs a microsecond or two, and
+// in return every tag and custom marshaler means what a Go programmer expects.
+var goValues = json.JoinOptions(
+	jsonv1.DefaultOptionsV1(),
+	jsontext.AllowInvalidUTF8(false),
+	json.WithMarshalers(json.JoinMarshalers(
+		json.MarshalFunc(func(b []byte) ([]byte, error) { return Bytes(b).MarshalJSON() }),
+		json.MarshalFunc(func(n stdjson.Number) ([]byte, error) { return []byte(n), nil }),
+		json.MarshalFunc(func(t time.Time) ([]byte, error) { return t.UTC().AppendFormat(nil, sortableTime), nil }),
+	)),
+	json.WithUnmarshalers(json.JoinUnmarshalers(
+		unmarshalWith(func(v Value) ([]byte, bool) { return v.Bytes() }),
+		unmarshalWith(func(v Value) (stdjson.Number, bool) {
+			text, ok := v.Number()
+			return stdjson.Number(text), ok
+		}),
+		unmarshalWith(func(v Value) (any, bool) { return v.Any(), true }),
+	)),
+)
+
+func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
+	return json.UnmarshalFunc(func(text []byte, into *T) error {
+		v, err := ValueFromJSON(text)
+		if err != nil {
+			return err
+		}
+		var ok bool
+		if *into, ok = convert(v); !ok && v.Kind() != KindNull {
+			return errors.New("the field holds " + v.Kind().String())
+		}
+		return nil
+	})
+}
+
+// Marshal converts a struct or a map by the rules and tags of encoding/json,
+// except that a []byte becomes bytes, and a time.Time becomes RFC 3339 text in
+// UTC with nine decimals, which sorts in time order. A Doc is returned as it is.
+func Marshal(from any) (Doc, error) {
+	if doc, ok := from.(Doc); ok {
+		return doc, nil
+	}
+	text, err := json.Marshal(from, goValues)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return FromJSON(text)
+}
+
+// Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any].
+func Unmarshal(doc Doc, into any) error {
+	if p, ok := into.(*Doc); ok {
+		*p = bytes.Clone(doc)
+		return nil
+	}
+	text, _ := doc.MarshalJSON()
+	return invalid(json.Unmarshal(text, into, goValues))
+}
+
+// Any returns a copy of the value as nil, a bool, an int64, a json.Number (for
+// any other number), a string, a []byte, a []any or a map[string]any.
+func (v Value) Any() any {
+	switch v.tag() {
+	case tagBoolean:
+		b, _ := v.Bool()
+		return b
+	case tagInteger:
+		n, _ := v.Int()
+		return n
+	case tagDecimal:
+		return stdjson.Number(v.Raw())
+	case tagText:
+		return string(v.Raw())
+	case tagBinary:
+		return bytes.Clone(v.Raw())
+	case tagList:
+		list := []any{}
+		for item := range v.Items() {
+			list = append(list, item.Any())
+		}
+		return list
+	case tagMap:
+		fields := map[string]any{}
+		for name, value := range Doc(v.Raw()).All() {
+			fields[string(name)] = value.Any()
+		}
+		return fields
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+// Package raftlog keeps the Raft logs of all of a node's replicas in one
+// write-ahead log, so that one write and one sync serve them all.
+//
+// Each lane changes its Logs through its own Writer, and then submits. What is
+// submitted while one sync is under way goes into the next frame. A frame
+// survives a crash whole or not at all, and is written only once every earlier
+// frame is durable. So a crash leaves a prefix of what was submitted, and that
+// prefix includes everything whose callback has run.
+//
+// # Files
+//
+//	0000000007.log     a segment: a header, then frames, then stale bytes
+//	0000000007.first   empty; says that the segments before this one are dropped
+//
+//	header   magic and version (8) | number (4) | end of the previous segment (4) | salt (8) | CRC (4)
+//	frame    salt (8) | CRC of the rest (4) | length of the records (4) | records
+//	record   kind (1) | log id | three numbers | length of data | data   (all uvarints)
+//
+// A sync that overwrites is much cheaper than one that grows a file, so new
+// segments are padded ahead with zeros and dropped ones are used again. Each
+// use has a new random salt, which is how neither a stale frame nor a client's
+// bytes can pass for a frame.
+//
+// # Damage
+//
+// A bad frame is a torn write if it is the last one, and is cut off. If another
+// frame or segment follows it, it was once durable, and Open fails. Damage to
+// the very last frame cannot be told from a torn write. It leaves the node with
+// a slightly old disk, which the host must cope with in any case.
+//
+// # Reclaiming space
+//
+// When Excess names a segment, the owner makes its state machines durable, has
+// every Log Evacuate, waits until that is synced, and calls DropThrough.
+//
+// The package starts no goroutine and reads no clock.
+package raftlog

@@ -1,0 +1,146 @@
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix = ".log"
+	firstSuffix   = ".first"
+	// unnamed is the number of a new file until its header is durable.
+	unnamed = 0
+
+	pageBytes = 4 << 10
+	// maxPadding bounds the zeros that one sync may have to wait for.
+	maxPadding = 1 << 20
+)
+
+var zeros [maxPadding + pageBytes]byte
+
+// A segment is one file of the log. Anyone may read it; the syncer writes.
+type segment struct {
+	header
+	file vfs.File
+	size int // of the file, padding and stale bytes included
+}
+
+// write makes a frame durable, and returns its buffer for reuse.
+func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) {
+	sealFrame(frame, g.salt)
+	end := offset + len(frame)
+	// Filling the last page spares the kernel from reading its stale bytes in.
+	padded := end
+	if end > g.size {
+		padded = max(end, min(end+min(end, maxPadding), segmentBytes))
+	}
+	padded = (padded + pageBytes - 1) / pageBytes * pageBytes
+	frame = append(frame, zeros[:padded-end]...)
+	if _, err := g.file.WriteAt(frame, int64(offset)); err != nil {
+		return nil, err
+	}
+	g.size = max(g.size, padded)
+	return frame, g.file.SyncData()
+}
+
+// A folder holds the log's files.
+type folder struct {
+	fs   vfs.FS
+	path string
+}
+
+func (f folder) name(number uint32, suffix string) string {
+	return f.fs.PathJoin(f.path, fmt.Sprintf("%010d%s", number, suffix))
+}
+
+// numbered returns, in order, the numbers of the files that have a suffix.
+func numbered(names []string, suffix string) []uint32 {
+	var numbers []uint32
+	for _, name := range names {
+		digits, ok := strings.CutSuffix(name, suffix)
+		if n, err := strconv.ParseUint(digits, 10, 32); ok && err == nil {
+			numbers = append(numbers, uint32(n))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// make creates the folder if need be, and makes its name durable.
+func (f folder) make() error {
+	parent := folder{f.fs, f.fs.PathDir(f.path)}
+	if _, err := f.fs.Stat(parent.path); err != nil && parent.path != f.path {
+		if err := parent.make(); err != nil {
+			return err
+		}
+	}
+	if err := f.fs.MkdirAll(f.path, 0o750); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+func (f folder) sync() error {
+	dir, err := f.fs.OpenDir(f.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// open opens or creates a segment's file. It does not read the header.
+func (f folder) open(number uint32) (*segment, error) {
+	file, err := f.fs.OpenReadWrite(f.name(number, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &segment{file: file, size: int(info.Size())}, nil
+}
+
+// begin turns a spare file into a segment. The header is durable before the
+// file gets its name, so a segment with a bad header is always a damaged one.
+func (f folder) begin(spare, number uint32, previousEnd int) (*segment, error) {
+	g, err := f.open(spare)
+	if err != nil {
+		return nil, err
+	}
+	g.header = header{number: number, previousEnd: previousEnd}
+	rand.Read(g.salt[:])
+	if _, err = g.file.WriteAt(g.encode(), 0); err == nil {
+		err = g.file.SyncData()
+	}
+	if err == nil {
+		err = f.fs.Rename(f.name(spare, segmentSuffix), f.name(number, segmentSuffix))
+	}
+	if err == nil {
+		err = f.sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, g.file.Close())
+	}
+	return g, nil
+}
+
+// markFirst drops all earlier segments in one durable step. Were they dropped
+// by deleting them, a crash could bring some back, and one that went missing
+// would not be noticed.
+func (f folder) markFirst(number uint32) error {
+	file, err := f.fs.Create(f.name(number, firstSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return f.sync()
+}

@@ -1,0 +1,143 @@
+// Package pebblekv is the kv.Engine of real nodes: one Pebble database without
+// a write-ahead log, in which a space is the keys that begin with its id.
+//
+// Pebble flushes whole memtables, oldest first, and a batch lies in one
+// memtable. So a crash keeps a prefix of all commits, whatever their spaces.
+package pebblekv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/kv"
+)
+
+// Config says where an Engine lives and what it may use.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// MemoryBytes covers the block cache and the memtables. They fill with use.
+	// Without cgo they are on the Go heap.
+	MemoryBytes int64
+	Log         *slog.Logger
+	// Fatal is told when the disk fails, is full or is corrupt. It may be called
+	// from any goroutine, and must not return.
+	Fatal func(error)
+}
+
+// Engine is a kv.Engine on disk.
+type Engine struct {
+	cfg    Config
+	db     *pebble.DB
+	stalls atomic.Uint64
+}
+
+var _ kv.Engine = (*Engine)(nil)
+
+// Open opens the engine in a folder, or creates it.
+func Open(cfg Config) (*Engine, error) { return open(cfg, func(*pebble.Options) {}) }
+
+// open lets benchmarks try other settings.
+func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
+	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
+	e := &Engine{cfg: cfg}
+	options := e.options()
+	adjust(options)
+	var err error
+	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
+		return nil, e.explain(err)
+	}
+	return e, nil
+}
+
+func (e *Engine) explain(err error) error {
+	switch {
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("the data in %s is corrupt: %w", e.cfg.Dir, err)
+	case errors.Is(err, syscall.ENOSPC):
+		return fmt.Errorf("the disk that holds %s is full: %w", e.cfg.Dir, err)
+	}
+	return fmt.Errorf("cannot use the data in %s: %w", e.cfg.Dir, err)
+}
+
+// must does not return if there is an error.
+func (e *Engine) must(err error) {
+	if err == nil {
+		return
+	}
+	err = e.explain(err)
+	if e.cfg.Fatal != nil {
+		e.cfg.Fatal(err)
+	}
+	panic(err)
+}
+
+// Space opens a space.
+func (e *Engine) Space(id uint64) kv.Space { return &space{keyspace: keyspace{e, id}} }
+
+// Spaces lists the spaces that hold any key.
+func (e *Engine) Spaces() []uint64 {
+	it, err := e.db.NewIter(nil)
+	e.must(err)
+	var ids []uint64
+	for ok := it.First(); ok; {
+		id := binary.BigEndian.Uint64(it.Key())
+		ids = append(ids, id)
+		ok = id < math.MaxUint64 && it.SeekGE(keyspace{e, id + 1}.key(nil, nil))
+	}
+	e.must(it.Close())
+	return ids
+}
+
+// Drop deletes a space.
+func (e *Engine) Drop(id uint64) {
+	s := e.Space(id)
+	s.DeleteRange(nil, nil)
+	s.Commit()
+}
+
+// Flush returns once every earlier commit is durable.
+func (e *Engine) Flush() { e.must(e.db.Flush()) }
+
+// Close flushes, so that the next start has little to replay. All snapshots
+// must have been closed.
+func (e *Engine) Close() error { return errors.Join(e.db.Flush(), e.db.Close()) }
+
+// Stats describes the engine. Counters start at Open.
+type Stats struct {
+	DiskBytes      uint64
+	MemoryBytes    uint64 // in the block cache and the memtables
+	WrittenBytes   uint64 // by flushes and compactions
+	CompactionDebt uint64 // bytes that compactions have yet to write
+	ReadAmp        int    // how many tables a read may have to look in
+	CacheHits      uint64
+	CacheMisses    uint64
+	WriteStalls    uint64
+}
+
+// Stats takes Pebble's main lock, so it is for metrics and not for a hot path.
+func (e *Engine) Stats() Stats {
+	m := e.db.Metrics()
+	stats := Stats{
+		DiskBytes:      m.DiskSpaceUsage(),
+		MemoryBytes:    uint64(m.BlockCache.Size) + m.MemTable.Size + m.MemTable.ZombieSize,
+		CompactionDebt: m.Compact.EstimatedDebt,
+		ReadAmp:        m.ReadAmp(),
+		CacheHits:      uint64(m.BlockCache.Hits),
+		CacheMisses:    uint64(m.BlockCache.Misses),
+		WriteStalls:    e.stalls.Load(),
+	}
+	for _, l := range m.Levels {
+		stats.WrittenBytes += l.TableBytesFlushed + l.TableBytesCompacted + l.BlobBytesFlushed + l.BlobBytesCompacted
+	}
+	return stats
+}

@@ -1,0 +1,77 @@
+package pebblekv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	defaultMemoryBytes = 256 << 20
+	minMemoryBytes     = 8 << 20
+	maxMemtableBytes   = 64 << 20
+)
+
+// options are Pebble's settings. journal/storage-layout.md has the measurements.
+func (e *Engine) options() *pebble.Options {
+	memory := max(cmp.Or(e.cfg.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
+	memtable := min(memory/8, maxMemtableBytes)
+	o := &pebble.Options{
+		FS:                 e.cfg.FS,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		// Pebble takes its memtables out of the cache's budget.
+		CacheSize:                   memory,
+		MemTableSize:                uint64(memtable),
+		MemTableStopWritesThreshold: 4,
+		// A stall would stop a whole lane, reads included. Slower reads are the lesser evil.
+		L0CompactionThreshold: 4,
+		L0StopWritesThreshold: 200,
+		LBaseMaxBytes:         4 * memtable,
+		// Tables go to the disk in small steps, so that a sync of the Raft log
+		// never queues behind megabytes of them.
+		BytesPerSync:               256 << 10,
+		MaxManifestFileSize:        8 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		Logger:                     logger{e},
+		EventListener: &pebble.EventListener{
+			// Pebble would try a failed flush again for ever.
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					e.must(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.must(info.Details) },
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				e.stalls.Add(1)
+				e.cfg.Log.Warn("the disk cannot keep up with writes", "reason", info.Reason)
+			},
+		},
+	}
+	o.TargetFileSizes[0] = 4 << 20
+	o.Levels[0] = pebble.LevelOptions{
+		BlockSize:      4 << 10,
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+	}
+	return o
+}
+
+// logger passes on Pebble's messages.
+type logger struct{ engine *Engine }
+
+func (l logger) Infof(format string, args ...any) {
+	l.engine.cfg.Log.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.engine.cfg.Log.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l logger) Fatalf(format string, args ...any) { l.engine.must(fmt.Errorf(format, args...)) }

@@ -12,6 +12,13 @@ import (
 // CatalogShard is the id of the shard that holds the catalog.
 const CatalogShard uint32 = 1
 
+// ClusterHeader is the metadata in which a client that routes by itself names its
+// cluster, as ClusterName spells it. Shard ids mean nothing in any other.
+const ClusterHeader = "ledgerline-cluster"
+
+// ClusterName returns a cluster's id as text.
+func ClusterName(cluster uint64) string { return fmt.Sprintf("%016x", cluster) }
+
 // Errorf makes an error whose message says what happened and what to do.
 func Errorf(code Error_Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
@@ -22,3 +29,9 @@ func (c Error_Code) Name() string { return strings.ToLower(c.String()) }
 
 // Error makes an Error usable as a Go error.
 func (e *Error) Error() string { return e.GetCode().Name() + ": " + e.GetMessage() }
+
+// Is lets errors.Is match an Error by its code, given one that has no message.
+func (e *Error) Is(target error) bool {
+	t, ok := target.(*Error)
+	return ok && t.Message == "" && t.Code == e.GetCode()
+}

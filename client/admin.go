@@ -1,0 +1,252 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	// probeGap is the head start that a node gets before the next one is asked too.
+	probeGap = 100 * time.Millisecond
+	// maxProbes bounds the nodes that are asked in one round.
+	maxProbes    = 8
+	probeTimeout = 2 * time.Second
+	// alterTimeout replaces a shorter default: a table of many shards takes a while to serve.
+	alterTimeout = time.Minute
+)
+
+// Alter changes the catalog. The client's later calls see the change.
+func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(c.config.Timeout, alterTimeout))
+		defer cancel()
+	}
+	if req.RequestId == 0 {
+		req = req.CloneVT()
+		req.RequestId = rand.Uint64()
+	}
+	var reply *api.AlterReply
+	err := c.ask(ctx, func(ctx context.Context, node api.AdminClient) (err error) {
+		if reply == nil {
+			if reply, err = node.Alter(ctx, req); err != nil {
+				return err
+			}
+		}
+		if c.view().Version >= reply.Version {
+			return nil
+		}
+		return c.fetch(ctx, node, true)
+	})
+	if reply == nil {
+		return nil, err
+	}
+	// The change is made, even if the copy could not follow. A copy that is
+	// behind only costs time: calls refresh it before they rely on it to refuse.
+	return reply, nil
+}
+
+// IndexStatus returns an index with its progress, lag and spread values.
+func (c *Client) IndexStatus(ctx context.Context, req *api.IndexName) (*api.IndexStatusReply, error) {
+	return askFor(ctx, c, api.AdminClient.IndexStatus, req)
+}
+
+// Status returns the nodes, shards and indexes, and what is unhealthy.
+func (c *Client) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusReply, error) {
+	return askFor(ctx, c, api.AdminClient.Status, req)
+}
+
+// GiveUp tells the cluster to stop waiting for a node that is lost for good.
+// Writes that only that node still had are lost with it.
+func (c *Client) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
+	return askFor(ctx, c, api.AdminClient.GiveUp, req)
+}
+
+func askFor[Request, Reply any](ctx context.Context, c *Client,
+	method func(api.AdminClient, context.Context, Request, ...grpc.CallOption) (Reply, error), req Request,
+) (reply Reply, err error) {
+	err = c.ask(ctx, func(ctx context.Context, node api.AdminClient) (err error) {
+		reply, err = method(node, ctx, req)
+		return err
+	})
+	return reply, err
+}
+
+// ask runs f against a node that has just shown a sign of life, and against
+// others in turn for as long as the answer is "unavailable". Only the probe goes
+// to several nodes at once: a change left behind at a frozen node could take
+// effect much later.
+func (c *Client) ask(ctx context.Context, f func(context.Context, api.AdminClient) error) error {
+	bounded, cancel := context.WithDeadline(ctx, c.deadline(ctx, time.Now()))
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	var last *api.Error
+	for round := 0; c.life.Err() == nil; round++ {
+		node, err := c.probe(bounded)
+		if err == nil {
+			if err = f(bounded, node); err == nil {
+				return nil
+			}
+		}
+		failure, _ := fromStatus(err)
+		if failure.Code != api.Error_UNAVAILABLE {
+			return failure
+		}
+		// What went wrong before says more than that the time is up.
+		if last == nil || bounded.Err() == nil {
+			last = failure
+		}
+		c.admin.prefer("")
+		select {
+		case <-time.After(backoff(round)):
+		case <-bounded.Done():
+			return withCause(ctx, last)
+		}
+	}
+	return closedError()
+}
+
+// probe returns the first node to answer with its copy of the catalog.
+func (c *Client) probe(ctx context.Context) (api.AdminClient, error) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+
+	type result struct {
+		address string
+		node    api.AdminClient
+		err     error
+	}
+	addresses := c.candidates()
+	results := make(chan result, len(addresses))
+	failure := api.Errorf(api.Error_UNAVAILABLE, "no node is known yet")
+	for started, failed := 0, 0; failed < len(addresses); {
+		var next <-chan time.Time
+		if started < len(addresses) {
+			address := addresses[started]
+			probes.Go(func() {
+				node, err := c.greet(ctx, address)
+				results <- result{address, node, err}
+			})
+			started++
+			next = time.After(probeGap)
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			if r.err == nil {
+				c.admin.prefer(r.address)
+				return r.node, nil
+			}
+			failed++
+			if failure, _ = fromStatus(r.err); failure.Code != api.Error_UNAVAILABLE {
+				return nil, failure
+			}
+			failure = api.Errorf(api.Error_UNAVAILABLE, "no node answers, such as %s: %s", r.address, failure.Message)
+		}
+	}
+	return nil, failure
+}
+
+// greet asks one node for its copy of the catalog.
+func (c *Client) greet(ctx context.Context, address string) (api.AdminClient, error) {
+	conn, err := c.admin.connection(address, c.connect)
+	if err != nil {
+		return nil, err
+	}
+	node := api.NewAdminClient(conn)
+	if err = c.fetch(ctx, node, false); err != nil {
+		// A new connection dials at once, where this one would back off for seconds.
+		if _, answered := fromStatus(err); !answered && ctx.Err() == nil {
+			c.admin.discard(address, conn)
+		}
+	}
+	return node, err
+}
+
+// candidates lists the nodes to probe: the last that answered, then the others at random.
+func (c *Client) candidates() []string {
+	all := slices.Clone(c.config.Addresses)
+	for _, node := range c.view().Nodes() {
+		if node.State != api.Node_REPLACED && !slices.Contains(c.config.Addresses, node.Address) {
+			all = append(all, node.Address)
+		}
+	}
+	for _, part := range [][]string{all[:len(c.config.Addresses)], all[len(c.config.Addresses):]} {
+		rand.Shuffle(len(part), func(i, j int) { part[i], part[j] = part[j], part[i] })
+	}
+	preferred, failed := c.admin.preference()
+	if failed {
+		rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	} else if i := slices.Index(all, preferred); i > 0 {
+		all[0], all[i] = all[i], all[0]
+	}
+	return all[:min(len(all), maxProbes)]
+}
+
+// admin keeps the connections for calls that any node can take.
+type admin struct {
+	mu        sync.Mutex
+	conns     map[string]*grpc.ClientConn
+	preferred string
+	failed    bool
+	closed    bool
+}
+
+// prefer names the node to probe first. With "", the last choice has failed.
+func (a *admin) prefer(address string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.preferred, a.failed = address, address == ""
+}
+
+func (a *admin) preference() (address string, failed bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.preferred, a.failed
+}
+
+func (a *admin) connection(address string, connect func(string) (*grpc.ClientConn, error)) (*grpc.ClientConn, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.closed {
+		return nil, closedError()
+	}
+	if a.conns[address] == nil {
+		conn, err := connect(address)
+		if err != nil {
+			return nil, api.Errorf(api.Error_INVALID, "cannot connect to %s: %v", address, err)
+		}
+		if a.conns == nil {
+			a.conns = map[string]*grpc.ClientConn{}
+		}
+		a.conns[address] = conn
+	}
+	return a.conns[address], nil
+}
+
+func (a *admin) discard(address string, conn *grpc.ClientConn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.conns[address] == conn {
+		delete(a.conns, address)
+		_ = conn.Close()
+	}
+}
+
+func (a *admin) close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, conn := range a.conns {
+		_ = conn.Close()
+	}
+	a.conns, a.closed = nil, true
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// These are for errors.Is. For the message and the retry hint, use errors.As
+// with an *api.Error.
+var (
+	// ErrInvalid is bad input, which the message names.
+	ErrInvalid error = &api.Error{Code: api.Error_INVALID}
+	// ErrUnauthenticated means that the cluster did not accept the credentials.
+	ErrUnauthenticated error = &api.Error{Code: api.Error_UNAUTHENTICATED}
+	// ErrForbidden means that the credentials do not allow the call.
+	ErrForbidden error = &api.Error{Code: api.Error_FORBIDDEN}
+	// ErrNotFound means that there is no such table, index or record.
+	ErrNotFound error = &api.Error{Code: api.Error_NOT_FOUND}
+	// ErrDuplicate means that another record has a value of a unique index.
+	ErrDuplicate error = &api.Error{Code: api.Error_DUPLICATE}
+	// ErrConditionFailed means that the record was not as the write required.
+	ErrConditionFailed error = &api.Error{Code: api.Error_CONDITION_FAILED}
+	// ErrOverloaded asks the caller to slow down. The client does not retry it.
+	ErrOverloaded error = &api.Error{Code: api.Error_OVERLOADED}
+	// ErrNotCurrent means that the index did not reach the query's tokens in time.
+	ErrNotCurrent error = &api.Error{Code: api.Error_NOT_CURRENT}
+	// ErrIndexNotReady means that the index is being built, or its build failed.
+	ErrIndexNotReady error = &api.Error{Code: api.Error_INDEX_NOT_READY}
+	// ErrUnavailable means that the cluster could not answer in time.
+	ErrUnavailable error = &api.Error{Code: api.Error_UNAVAILABLE}
+	// ErrOutcomeUnknown means that a write may or may not take effect. To find
+	// out, send it again within ten minutes, with its request id and as a retry.
+	ErrOutcomeUnknown error = &api.Error{Code: api.Error_OUTCOME_UNKNOWN}
+)
+
+func closedError() *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "the client is closed")
+}
+
+// fromStatus returns the error that a gRPC call stands for, and whether the
+// node said so itself, as opposed to the connection failing.
+func fromStatus(err error) (_ *api.Error, answered bool) {
+	if e, ok := errors.AsType[*api.Error](err); ok {
+		return e, true
+	}
+	s := status.Convert(err)
+	for _, detail := range s.Details() {
+		if e, ok := detail.(*api.Error); ok {
+			return e, true
+		}
+	}
+	switch s.Code() {
+	case codes.Unauthenticated:
+		return api.Errorf(api.Error_UNAUTHENTICATED, "%s", s.Message()), true
+	case codes.PermissionDenied:
+		return api.Errorf(api.Error_FORBIDDEN, "%s", s.Message()), true
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "%s", s.Message()), false
+}
+
+// withCause lets errors.Is tell a call that its caller cancelled.
+func withCause(ctx context.Context, err *api.Error) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return fmt.Errorf("%w (%w)", err, context.Canceled)
+	}
+	return err
+}

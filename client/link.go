@@ -1,0 +1,283 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	// A batch is closed at batchBytes, so with its last request it stays under
+	// the 4 MB that a gRPC server takes.
+	batchBytes      = 1 << 20
+	maxRequestBytes = 2 << 20
+	// Beyond these a link refuses requests as overloaded.
+	maxQueuedBytes = 32 << 20
+	maxUnanswered  = 1 << 16
+	// redialGap is the wait after a stream has failed.
+	redialGap = 50 * time.Millisecond
+	// hangUpAfter ends a silent stream. After a long partition, a new connection
+	// gets through sooner than TCP would retransmit on the old one.
+	hangUpAfter = 5 * time.Second
+)
+
+var (
+	errLinkDown = errors.New("the link is down")
+	errLinkFull = errors.New("the link is full")
+	errSilent   = errors.New("it does not answer")
+)
+
+// event tells a call about one of its tries. Every try gets one event with a
+// reply or with a loss, unless it is withdrawn. An event with neither only wakes
+// the call, because the node has become suspect.
+type event struct {
+	link  *link
+	reply *api.DirectReply
+	lost  *api.Error
+	// With lost: the node may have received the try.
+	received bool
+}
+
+// inbox is where a call hears of its tries. A link never waits at one: it has room
+// for the end of every try, and for a nudge from each.
+type inbox chan event
+
+func newInbox() inbox { return make(inbox, 2*maxTries) }
+
+func (in inbox) nudge() {
+	if len(in) == 0 {
+		in <- event{}
+	}
+}
+
+// link is the way to one node: a stream that is dialled when there is something
+// to send, and a judgement of whether the node is alive.
+//
+// Liveness is judged here, for all requests at once. A node that owes answers is
+// pinged after half of Config.Silence, and is suspect from the end of the other
+// half until it says anything. A node that is merely slow with some requests
+// answers the ping, and is left in peace.
+type link struct {
+	client  *Client
+	node    uint32
+	suspect atomic.Bool
+	// wake tells the sender that the queue has something.
+	wake chan struct{}
+
+	mu sync.Mutex
+	// hangUp ends the stream, and is nil while there is none.
+	hangUp   context.CancelCauseFunc
+	redialAt time.Time
+	waiting  map[uint64]inbox
+	queue    []batch
+	queued   int
+	// Requests with ids in (sentID, lastID] have not left the queue.
+	sentID, lastID uint64
+
+	watchdog *time.Timer
+	watching bool
+	// quietSince is when the node last spoke, or began to owe an answer.
+	quietSince time.Time
+	pinged     bool
+}
+
+func (c *Client) link(node uint32) *link {
+	return c.links.get(node, func() *link {
+		l := &link{client: c, node: node, wake: make(chan struct{}, 1), waiting: map[uint64]inbox{}}
+		l.watchdog = time.AfterFunc(hangUpAfter, l.watch)
+		l.watchdog.Stop()
+		return l
+	})
+}
+
+// send queues a try of a call, and returns its id.
+func (l *link) send(req *api.DirectRequest, events inbox, now time.Time) (uint64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp == nil && !l.dial(now) {
+		return 0, errLinkDown
+	}
+	if l.queued >= maxQueuedBytes || len(l.waiting) >= maxUnanswered {
+		return 0, errLinkFull
+	}
+	if !l.owes() {
+		l.quietSince = now
+	}
+	if !l.watching {
+		l.watching = true
+		l.watchdog.Reset(l.client.config.Silence / 2)
+	}
+	l.enqueue(req)
+	l.waiting[l.lastID] = events
+	return l.lastID, nil
+}
+
+// withdraw forgets a try, which the node may serve all the same.
+func (l *link) withdraw(id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.waiting, id)
+}
+
+func (l *link) owes() bool { return len(l.waiting) > 0 || l.pinged }
+
+func (l *link) enqueue(req *api.DirectRequest) {
+	l.lastID++
+	req.Id = l.lastID
+	if n := len(l.queue); n == 0 || len(l.queue[n-1].data) >= batchBytes {
+		l.queue = append(l.queue, batch{})
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+	size := req.SizeVT()
+	l.queue[len(l.queue)-1].add(req, size)
+	l.queued += size
+}
+
+// watch runs on the watchdog, for as long as the node owes an answer.
+func (l *link) watch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.watching = l.hangUp != nil && l.owes(); !l.watching {
+		return
+	}
+	half := l.client.config.Silence / 2
+	next := half
+	switch quiet := time.Since(l.quietSince); {
+	case quiet < half:
+		next -= quiet
+	case !l.pinged:
+		// The ping gets its half even if it was this process that stood still.
+		l.pinged, l.quietSince = true, time.Now().Add(-half)
+		l.enqueue(&api.DirectRequest{})
+	case quiet > hangUpAfter+l.client.config.Silence:
+		l.hangUp(errSilent)
+	case !l.suspect.Swap(true):
+		for _, events := range l.waiting {
+			events.nudge()
+		}
+	}
+	l.watchdog.Reset(next)
+}
+
+// dial starts a stream, unless the last one has only just failed.
+func (l *link) dial(now time.Time) bool {
+	view := l.client.catalog.view.Load()
+	node := view.Node(l.node)
+	if node == nil || now.Before(l.redialAt) {
+		return false
+	}
+	ctx, hangUp := context.WithCancelCause(l.client.life)
+	ctx = metadata.AppendToOutgoingContext(ctx, api.ClusterHeader, api.ClusterName(view.Cluster))
+	if !l.client.spawn(func() { l.fail(node, l.stream(ctx, hangUp, node.Address)) }) {
+		hangUp(nil)
+		return false
+	}
+	l.hangUp = hangUp
+	return true
+}
+
+// stream carries requests and replies until something fails, and returns what.
+func (l *link) stream(ctx context.Context, hangUp context.CancelCauseFunc, address string) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer hangUp(nil)
+	conn, err := l.client.connect(address)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	stream, err := api.NewRecordsClient(conn).Direct(ctx, grpc.ForceCodecV2(directCodec{}))
+	if err == nil {
+		sender.Go(func() { l.drain(ctx, stream) })
+		err = l.receive(stream)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// drain sends all that was queued while it sent the last batch, as the next one.
+func (l *link) drain(ctx context.Context, stream grpc.ClientStream) {
+	var batches []batch
+	for {
+		l.mu.Lock()
+		batches, l.queue, l.queued = l.queue, batches[:0], 0
+		if len(batches) > 0 {
+			l.sentID = batches[len(batches)-1].last
+		}
+		l.mu.Unlock()
+		for i := range batches {
+			if stream.SendMsg(&batches[i]) != nil {
+				return // The receiver learns why.
+			}
+		}
+		clear(batches)
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *link) receive(stream grpc.ClientStream) error {
+	var (
+		in    api.DirectReplies
+		calls []inbox
+	)
+	for {
+		if err := stream.RecvMsg(&in); err != nil {
+			return err
+		}
+		now := time.Now()
+		l.mu.Lock()
+		l.quietSince, l.pinged = now, false
+		if l.suspect.Load() {
+			l.suspect.Store(false)
+		}
+		for _, reply := range in.Replies {
+			calls = append(calls, l.waiting[reply.Id])
+			delete(l.waiting, reply.Id)
+		}
+		l.mu.Unlock()
+		for i, events := range calls {
+			if events != nil {
+				events <- event{link: l, reply: in.Replies[i]}
+			}
+		}
+		clear(in.Replies)
+		clear(calls)
+		in.Replies, calls = in.Replies[:0], calls[:0]
+	}
+}
+
+// fail gives back the tries of a stream that has ended. The node stays suspect
+// until it speaks on another.
+func (l *link) fail(node *api.Node, cause error) {
+	err, answered := fromStatus(cause)
+	if !answered {
+		err = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %s at %s: %s", node.Name, node.Address, err.Message)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.suspect.Store(true)
+	// A node checks credentials and the cluster before it reads any request.
+	refused := err.Code == api.Error_UNAUTHENTICATED || err.Code == api.Error_FORBIDDEN
+	for id, events := range l.waiting {
+		events <- event{link: l, lost: err, received: id <= l.sentID && !refused}
+	}
+	clear(l.waiting)
+	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
+	l.queue, l.queued, l.pinged = nil, 0, false
+}

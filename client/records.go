@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+// Write puts, updates or deletes a record. Without a request id, it draws one.
+func (c *Client) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	// The call sets Retry, so it needs a request of its own.
+	own := &api.WriteRequest{
+		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove,
+		RequestId: req.RequestId, Retry: req.Retry,
+		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, ReturnRecord: req.ReturnRecord,
+	}
+	if len(own.RequestId) == 0 {
+		own.RequestId = NewRequestID()
+	}
+	k := c.newCall()
+	k.request.Write = own
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		table, err := tableNamed(view, req.Table)
+		if err != nil {
+			return target{}, err
+		}
+		key, err := schema.WriteKey(table, req)
+		return recordShard(table, key), err
+	})
+	return reply.GetWrite(), err
+}
+
+// Get reads a record by its key. It reflects every write acknowledged before it.
+func (c *Client) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
+	k := c.newCall()
+	k.request.Get = req
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		table, err := tableNamed(view, req.Table)
+		if err != nil {
+			return target{}, err
+		}
+		key, err := schema.ExactKey(table, req.Key)
+		return recordShard(table, key), err
+	})
+	return reply.GetGet(), err
+}
+
+// Query reads one page from an index.
+func (c *Client) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	k := c.newCall()
+	k.request.Query = req
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		index, compiled, err := c.readyIndex(view, req.Table, req.Index)
+		if err != nil {
+			return target{}, err
+		}
+		value, err := compiled.Value(req.Match)
+		return target{shard: schema.BucketShard(index.Ranges, value, 0), anyReplica: index.Definition.Unique}, err
+	})
+	return reply.GetQuery(), err
+}
+
+func recordShard(table *api.Table, key []byte) target {
+	return target{shard: table.Ranges[topology.Locate(table.Ranges, schema.Hash(key))].Shard}
+}
+
+// NewRequestID returns an id for a write: 0xFF, the time in microseconds, and
+// eight random bytes. Any id will do, but ids that rise with time, and sort above
+// all text, are the cheapest for a shard to tell from those that it has seen.
+func NewRequestID() []byte {
+	id := binary.BigEndian.AppendUint64(make([]byte, 0, 16), 0xFF<<56|uint64(time.Now().UnixMicro()))
+	return binary.BigEndian.AppendUint64(id, rand.Uint64())
+}

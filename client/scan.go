@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+// scanPageBytes ends a page early.
+const scanPageBytes = 1 << 20
+
+// Scan reads one page of a table. Pages go shard by shard, in no order that means
+// anything. A record that exists from the first page to the last is in exactly one.
+func (c *Client) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	limit := schema.PageLimit(req.Limit)
+	at, err := parseScanCursor(req.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, c.deadline(ctx, time.Now()))
+	defer cancel()
+
+	page := &api.ScanReply{}
+	for size := 0; len(page.Records) < limit && size < scanPageBytes; {
+		part, following, err := c.scanShard(ctx, req.Table, &at, limit-len(page.Records))
+		if err != nil {
+			return nil, err
+		}
+		page.Records = append(page.Records, part.GetRecords()...)
+		page.Versions = append(page.Versions, part.GetVersions()...)
+		size += part.SizeVT()
+		if at.after = part.GetCursor(); len(at.after) == 0 {
+			if len(following) == 0 {
+				return page, nil
+			}
+			at.start = following[0].Start
+		}
+	}
+	page.Cursor = at.encode()
+	return page, nil
+}
+
+// scanShard reads on from a cursor within its shard, and also returns the ranges after that one.
+func (c *Client) scanShard(ctx context.Context, name string, at *scanCursor, limit int) (*api.ScanReply, []*api.Range, error) {
+	var (
+		table     *api.Table
+		following []*api.Range
+	)
+	k := c.newCall()
+	k.request.Scan = &api.ScanRequest{Table: name, Limit: uint32(limit), Cursor: at.after}
+	reply, err := k.do(ctx, func(view *topology.View) (_ target, err error) {
+		if table, err = tableNamed(view, name); err != nil {
+			return target{}, err
+		}
+		if at.table != 0 && at.table != table.Id {
+			return target{}, api.Errorf(api.Error_INVALID, "the cursor is from another table than %q, or from one that was dropped", name)
+		}
+		i := topology.Locate(table.Ranges, at.start)
+		following = table.Ranges[i+1:]
+		return target{shard: table.Ranges[i].Shard}, nil
+	})
+	at.table = table.GetId()
+	return reply.GetScan(), following, err
+}
+
+// scanCursor is a place in a table. It names a hash and not a shard, so that it
+// can outlive a split. Encoded, it is
+//
+//	format (1) | table (4) | start (8) | after (any) | CRC-32 of all that (4)
+type scanCursor struct {
+	table uint32
+	start uint64
+	// after is the last key returned from the range that begins at start.
+	after []byte
+}
+
+const (
+	scanCursorFormat = 1
+	scanCursorHead   = 1 + 4 + 8
+)
+
+func (at scanCursor) encode() []byte {
+	b := binary.BigEndian.AppendUint32([]byte{scanCursorFormat}, at.table)
+	b = append(binary.BigEndian.AppendUint64(b, at.start), at.after...)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func parseScanCursor(b []byte) (scanCursor, error) {
+	if len(b) == 0 {
+		return scanCursor{}, nil
+	}
+	end := len(b) - crc32.Size
+	if end < scanCursorHead || b[0] != scanCursorFormat || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+		return scanCursor{}, api.Errorf(api.Error_INVALID, "the cursor is damaged; pass it on just as a scan returned it")
+	}
+	return scanCursor{table: binary.BigEndian.Uint32(b[1:]), start: binary.BigEndian.Uint64(b[5:]), after: b[scanCursorHead:end]}, nil
+}

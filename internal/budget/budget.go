@@ -1,11 +1,24 @@
-// Package budget divides a node's memory between its storage engine and the Go
-// heap, and sets the garbage collector to keep within it.
+// Package budget divides a node's memory between its storage engine and the rest
+// of its heap, and paces the garbage collector to keep within it.
 package budget
 
-import "github.com/KimMachineGun/automemlimit/memlimit"
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
 
 // MinMemory is the least that a node can be given.
 const MinMemory = 64 << 20
+
+const (
+	gcPercent  = 50
+	maxBallast = 1 << 30
+)
+
+// ballast is never touched, so it takes no memory, but the collector counts it.
+var ballast []byte
 
 // DefaultMemory is half of what the machine, or the container, has. The rest is
 // left to the page cache.
@@ -18,4 +31,20 @@ func DefaultMemory() int64 {
 		total = min(total, limit)
 	}
 	return max(int64(total/2), MinMemory)
+}
+
+// Engine is the storage engine's share, for its cache and its write buffers.
+func Engine(memory int64) int64 { return memory * 2 / 5 }
+
+// PaceCollector lets the heap grow between collections by half of what is live,
+// plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
+// of latency, so a small heap should not have many. It sets no hard limit, for a
+// process that reaches one spends its time collecting and falls further behind.
+// GOGC or GOMEMLIMIT in the environment take precedence.
+func PaceCollector(memory int64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	ballast = make([]byte, min(memory/4, maxBallast))
+	debug.SetGCPercent(gcPercent)
 }

@@ -1,0 +1,216 @@
+// Package folder owns a node's directory: who may use it, whose it is, and
+// whether it is whole.
+//
+//	LOCK            held while a node runs
+//	identity.json   the format and the store; once it has joined, its cluster and node id
+//	view            the node's copy of the catalog
+//	log/  data/     the Raft log and the storage engine
+//
+// Joining writes the view, then makes the log and the data, and only then names
+// the cluster in the identity. So a crash leaves either a blank folder, of which
+// no replica has used anything, or one that must have all its parts.
+package folder
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/gofrs/flock"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// Format is the version of everything in a folder. A node opens no other.
+const Format = 1
+
+const (
+	identityFile = "identity.json"
+	viewFile     = "view"
+	logDir       = "log"
+	dataDir      = "data"
+	checksumSize = 8
+
+	remedy = "restore it, or empty it to let the node rejoin and copy its share from the others"
+)
+
+// Identity says whose a folder is. Cluster and Node are 0 while it is blank.
+type Identity struct {
+	Format  int    `json:"format"`
+	Name    string `json:"name"`
+	Store   uint64 `json:"store,string"`
+	Cluster uint64 `json:"cluster,string"`
+	Node    uint32 `json:"node"`
+}
+
+// Folder is a directory that this process has locked.
+type Folder struct {
+	Identity
+	dir  string
+	lock *flock.Flock
+}
+
+// Open locks a named node's folder, and makes it a blank one if it is new.
+func Open(dir, name string) (*Folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, "LOCK"))}
+	if locked, err := f.lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock folder %s: %w", dir, err)
+	} else if !locked {
+		return nil, fmt.Errorf("folder %s is in use by another node", dir)
+	}
+	if err := f.load(name); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// Close unlocks the folder.
+func (f *Folder) Close() { _ = f.lock.Close() }
+
+// Blank reports whether the folder has yet to join a cluster.
+func (f *Folder) Blank() bool { return f.Cluster == 0 }
+
+// LogDir is where the Raft log lives.
+func (f *Folder) LogDir() string { return f.path(logDir) }
+
+// DataDir is where the storage engine lives.
+func (f *Folder) DataDir() string { return f.path(dataDir) }
+
+// Join makes the folder a cluster's for good. Its view, log and data must exist.
+func (f *Folder) Join(cluster uint64, node uint32) error {
+	f.Cluster, f.Node = cluster, node
+	return f.saveIdentity()
+}
+
+// SaveView durably replaces the copy of the catalog.
+func (f *Folder) SaveView(whole *api.Delta) error {
+	data, err := whole.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return f.replace(viewFile, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)))
+}
+
+// LoadView returns what SaveView last saved.
+func (f *Folder) LoadView() (*api.Delta, error) {
+	data, err := os.ReadFile(f.path(viewFile))
+	if err != nil {
+		return nil, err
+	}
+	var whole api.Delta
+	end := len(data) - checksumSize
+	if end < 0 || xxhash.Sum64(data[:end]) != binary.BigEndian.Uint64(data[end:]) ||
+		whole.UnmarshalVT(data[:end]) != nil || whole.Cluster != f.Cluster {
+		return nil, fmt.Errorf("folder %s: its copy of the catalog is corrupt; %s", f.dir, remedy)
+	}
+	return &whole, nil
+}
+
+// Retire moves a replaced store into a subfolder, which it returns, and leaves
+// room for a new one. Nothing is deleted. The folder must be opened again.
+func (f *Folder) Retire() (string, error) {
+	aside := f.path(fmt.Sprintf("replaced-%016x", f.Store))
+	if err := os.MkdirAll(aside, 0o700); err != nil {
+		return "", err
+	}
+	for _, part := range []string{logDir, dataDir, viewFile, identityFile} {
+		if err := os.Rename(f.path(part), filepath.Join(aside, part)); err != nil {
+			return "", err
+		}
+	}
+	return aside, syncDir(f.dir)
+}
+
+func (f *Folder) load(name string) error {
+	text, err := os.ReadFile(f.path(identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.create(name)
+	} else if err != nil {
+		return err
+	}
+	err = json.Unmarshal(text, &f.Identity)
+	switch {
+	case f.Format != Format && f.Format != 0:
+		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only format %d", f.Format, Format)
+	case err != nil || f.Format == 0 || f.Store == 0 || (f.Cluster == 0) != (f.Node == 0):
+		return fmt.Errorf("%s is corrupt; %s", identityFile, remedy)
+	case f.Name != name:
+		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", f.Name, name)
+	case f.Blank():
+		return nil
+	}
+	for _, part := range []string{viewFile, logDir, dataDir} {
+		if !f.has(part) {
+			return fmt.Errorf("it has lost its %s; %s", part, remedy)
+		}
+	}
+	return nil
+}
+
+func (f *Folder) create(name string) error {
+	if f.has(logDir) || f.has(dataDir) {
+		return fmt.Errorf("it has data but no %s; %s", identityFile, remedy)
+	}
+	f.Identity = Identity{Format: Format, Name: name, Store: RandomID()}
+	if err := f.saveIdentity(); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(filepath.Clean(f.dir)))
+}
+
+// RandomID draws an id for a store, a run or a cluster. It is never 0.
+func RandomID() uint64 { return max(rand.Uint64(), 1) }
+
+// has reports whether a part is a file, or a directory with something in it.
+func (f *Folder) has(part string) bool {
+	info, err := os.Stat(f.path(part))
+	if err != nil || !info.IsDir() {
+		return err == nil
+	}
+	entries, _ := os.ReadDir(f.path(part))
+	return len(entries) > 0
+}
+
+func (f *Folder) saveIdentity() error {
+	text, err := json.MarshalIndent(f.Identity, "", "  ")
+	if err != nil {
+		return err
+	}
+	return f.replace(identityFile, append(text, '\n'))
+}
+
+// replace writes a file so that a crash leaves the old one or the new one.
+func (f *Folder) replace(name string, data []byte) error {
+	temp, err := os.OpenFile(f.path(name+".tmp"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = temp.Write(data)
+	if err = errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temp.Name(), f.path(name)); err != nil {
+		return err
+	}
+	return syncDir(f.dir)
+}
+
+func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

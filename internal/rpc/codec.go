@@ -1,0 +1,54 @@
+// Package rpc is how Ledgerline uses gRPC: a codec without reflection, errors
+// that keep their code, and a queue that batches the messages of a stream.
+package rpc
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// Raw receives a message undecoded, in memory that is never used again.
+type Raw []byte
+
+// Codec is plain protobuf on the wire. Besides messages, it sends a Batch as it
+// is and receives into a *Raw.
+type Codec struct{}
+
+// Name is that of the standard codec, which this one can talk to.
+func (Codec) Name() string { return "proto" }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(v any) (mem.BufferSlice, error) {
+	var data []byte
+	var err error
+	switch v := v.(type) {
+	case Batch:
+		return mem.BufferSlice{mem.NewBuffer(v.data, buffers)}, nil
+	case interface{ MarshalVT() ([]byte, error) }:
+		data, err = v.MarshalVT()
+	case proto.Message:
+		data, err = proto.Marshal(v)
+	default:
+		err = fmt.Errorf("cannot send a %T", v)
+	}
+	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (Codec) Unmarshal(data mem.BufferSlice, v any) error { return Decode(data.Materialize(), v) }
+
+// Decode fills v from data. The result points into data, which must not change.
+func Decode(data Raw, v any) error {
+	switch v := v.(type) {
+	case *Raw:
+		*v = data
+		return nil
+	case interface{ UnmarshalVTUnsafe([]byte) error }:
+		return v.UnmarshalVTUnsafe(data)
+	case proto.Message:
+		return proto.Unmarshal(data, v)
+	}
+	return fmt.Errorf("cannot receive a %T", v)
+}

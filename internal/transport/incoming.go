@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+var errSuperseded = errors.New("a newer connection has taken over")
+
+// serve runs one incoming connection until it ends.
+func (t *Transport) serve(l link) error {
+	var hello wire.Hello
+	if err := receiveMessage(l, &hello); err != nil {
+		return err
+	}
+	// A peer dials again only after it has given up its last connection, and sends
+	// frames only after the welcome. So among the connections that carry frames,
+	// these numbers rise in the order in which the peer made them.
+	number := t.accepted.Add(1)
+	accepted := t.accepts(&hello)
+	if accepted {
+		t.Learn(hello.From.Node)
+	}
+	if err := l.send(&wire.Welcome{Identity: t.Identity(), Accepted: accepted}); err != nil || !accepted {
+		return err
+	}
+
+	p := t.peer(hello.From.Node.Id)
+	for acked := time.Now(); ; {
+		frame, err := l.receive()
+		if err != nil {
+			return err
+		}
+		if time.Since(acked) >= ackInterval {
+			acked = time.Now()
+			if err := l.send(&emptypb.Empty{}); err != nil {
+				return err
+			}
+		}
+		if err := p.deliver(number, frame); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *Transport) accepts(hello *wire.Hello) bool {
+	if t.host.Load() == nil {
+		return false
+	}
+	self, from := t.Identity(), hello.From.GetNode()
+	listed := t.attached().View().Node(from.GetId())
+	return hello.From.GetCluster() == self.Cluster &&
+		hello.Node == self.Node.Id && hello.Store == self.Node.Store &&
+		from.GetId() != 0 && (listed == nil || listed.Store == from.Store)
+}
+
+func (p *peer) deliver(connection uint64, frame []byte) error {
+	p.incoming.Lock()
+	defer p.incoming.Unlock()
+	if connection < p.incoming.newest {
+		return errSuperseded
+	}
+	p.incoming.newest = connection
+	return p.t.attached().Receive(p.id, frame)
+}

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
+)
+
+// maxQueuedBytes bounds what waits for one peer. Frames beyond it are dropped.
+const maxQueuedBytes = 32 << 20
+
+// peer is all that is known of one other node.
+type peer struct {
+	t  *Transport
+	id uint32
+
+	outbox *rpc.Outbox
+	// sending is set while a goroutine runs the outgoing connection.
+	sending atomic.Bool
+	// greeted is signalled when the peer is seen to be up, to cut a backoff short.
+	greeted chan struct{}
+	learned atomic.Pointer[sighting]
+
+	incoming struct {
+		sync.Mutex
+		// newest is the highest number of a connection that has delivered a frame.
+		newest uint64
+	}
+}
+
+// sighting is a node's own word on its address. It holds until the catalog
+// lists another address than it did at the time.
+type sighting struct {
+	node   *api.Node
+	listed string
+}
+
+func newPeer(t *Transport, id uint32) *peer {
+	return &peer{t: t, id: id, outbox: rpc.NewOutbox(), greeted: make(chan struct{}, 1)}
+}
+
+func (p *peer) send(frame []byte) {
+	if p.outbox.Bytes() >= maxQueuedBytes {
+		return
+	}
+	p.outbox.Put(len(frame), func(piece []byte) { copy(piece, frame) })
+	if !p.sending.Load() && p.sending.CompareAndSwap(false, true) {
+		p.t.spawn(p.runSender)
+	}
+}
+
+func (p *peer) listed() *api.Node { return p.t.attached().View().Node(p.id) }
+
+func (p *peer) learn(node *api.Node) {
+	p.learned.Store(&sighting{node: node, listed: p.listed().GetAddress()})
+	select {
+	case p.greeted <- struct{}{}:
+	default:
+	}
+}
+
+func (p *peer) locate() *api.Node {
+	listed := p.listed()
+	if s := p.learned.Load(); s != nil && s.listed == listed.GetAddress() {
+		return s.node
+	}
+	return listed
+}

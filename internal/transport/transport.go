@@ -1,0 +1,112 @@
+// Package transport carries frames between the nodes of one cluster, over one
+// connection for each peer and direction.
+//
+// It promises the host that
+//   - Send never blocks, and a frame may be lost;
+//   - a frame comes from the node that it is said to come from, and goes only to
+//     the store that the catalog lists for the node that it was sent to;
+//   - the frames that arrive from a peer do so in order, also across connections;
+//   - it is told at once when a connection breaks or cannot be made, and when a
+//     peer's name answers with another store.
+//
+// A peer is dialled when there is something to send, and hung up on when there
+// has been nothing for a while, so cost follows traffic.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Host is what a transport needs of the replica host.
+type Host interface {
+	View() *topology.View
+	// Receive keeps the frame. It may block.
+	Receive(from uint32, frame []byte) error
+	Disconnected(node uint32)
+	GiveUp(node uint32)
+}
+
+// Transport is one node's end of all its connections.
+type Transport struct {
+	dialer *Dialer
+	log    *slog.Logger
+	self   atomic.Pointer[wire.Identity]
+	host   atomic.Pointer[Host]
+	// accepted numbers the incoming connections.
+	accepted atomic.Uint64
+	peers    sync.Map // node id to *peer
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	mu      sync.Mutex // orders the start of a sender with Close
+	senders sync.WaitGroup
+}
+
+// New returns a transport that tells callers who it is, but takes no frames
+// until it has a host.
+func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) *Transport {
+	t := &Transport{dialer: dialer, log: log}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.self.Store(self)
+	return t
+}
+
+// Identity returns who this node is.
+func (t *Transport) Identity() *wire.Identity { return t.self.Load() }
+
+// SetIdentity is for a blank node that has found its cluster.
+func (t *Transport) SetIdentity(self *wire.Identity) { t.self.Store(self) }
+
+// Attach starts the flow of frames. Those sent earlier are lost.
+func (t *Transport) Attach(h Host) { t.host.Store(&h) }
+
+// Close hangs up on every peer.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.senders.Wait()
+}
+
+// Send queues a copy of a frame, or drops it if too much is queued for that peer.
+func (t *Transport) Send(to uint32, frame []byte) {
+	if t.host.Load() != nil {
+		t.peer(to).send(frame)
+	}
+}
+
+// Learn notes where a node of this cluster has said that it is, for the catalog
+// may not know of it yet, or may list where it used to be.
+func (t *Transport) Learn(node *api.Node) {
+	if t.host.Load() != nil {
+		t.peer(node.Id).learn(node)
+	}
+}
+
+// Locate returns a node with the best address known for it, or nil.
+func (t *Transport) Locate(node uint32) *api.Node { return t.peer(node).locate() }
+
+func (t *Transport) attached() Host { return *t.host.Load() }
+
+func (t *Transport) peer(id uint32) *peer {
+	p, ok := t.peers.Load(id)
+	if !ok {
+		p, _ = t.peers.LoadOrStore(id, newPeer(t, id))
+	}
+	return p.(*peer)
+}
+
+func (t *Transport) spawn(sender func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() == nil {
+		t.senders.Go(sender)
+	}
+}

@@ -76,6 +76,16 @@ func Decode(key []byte) ([]record.Value, error) {
 	return values, nil
 }
 
+// Document shows a key to people, with names for its values. It is empty for a damaged key.
+func Document(names []string, key []byte) record.Doc {
+	values, _ := Decode(key)
+	var doc record.Doc
+	for i := range min(len(names), len(values)) {
+		doc = doc.With(names[i], values[i])
+	}
+	return doc
+}
+
 // decodeFirst returns the first value of a key. For a damaged key it returns
 // nil, or a value whose encoding differs.
 func decodeFirst(key []byte) record.Value {

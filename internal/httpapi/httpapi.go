@@ -1,0 +1,82 @@
+// Package httpapi serves the API as JSON over HTTP, as docs/api.md and
+// api/openapi.yaml describe it. It only translates: each request becomes a call
+// of the Backend, which routes and retries.
+//
+// It is strict. A body that could be read in two ways, or has a field that
+// would be ignored, is refused with a message that names the fault.
+package httpapi
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// Backend carries out requests. Its errors are *api.Error.
+type Backend interface {
+	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
+	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+	Catalog(context.Context, *api.CatalogRequest) (*api.Delta, error)
+	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
+	IndexStatus(context.Context, *api.IndexName) (*api.IndexStatusReply, error)
+	Status(context.Context) (*api.StatusReply, error)
+}
+
+type server struct{ backend Backend }
+
+// New returns the handler for all paths under /v1/. Serve it behind [Guard].
+func New(backend Backend) http.Handler {
+	s := server{backend}
+	const table, index = "/v1/tables/{table}", "/v1/tables/{table}/indexes/{index}"
+	mux := http.NewServeMux()
+	for path, handler := range map[string]methods{
+		table + "/put":    {"POST": endpoint(dataTimeout, s.put)},
+		table + "/update": {"POST": endpoint(dataTimeout, s.update)},
+		table + "/delete": {"POST": endpoint(dataTimeout, s.delete)},
+		table + "/get":    {"POST": endpoint(dataTimeout, s.get)},
+		table + "/scan":   {"POST": endpoint(dataTimeout, s.scan)},
+		index + "/query":  {"POST": endpoint(dataTimeout, s.query)},
+
+		"/v1/status": {"GET": endpoint(dataTimeout, s.status)},
+		"/v1/tables": {"GET": endpoint(dataTimeout, s.listTables)},
+		table: {
+			"GET":    endpoint(dataTimeout, s.getTable),
+			"PUT":    endpoint(alterTimeout, s.createTable),
+			"DELETE": endpoint(alterTimeout, s.dropTable),
+		},
+		table + "/indexes": {"GET": endpoint(dataTimeout, s.listIndexes)},
+		index: {
+			"GET":    endpoint(dataTimeout, s.getIndex),
+			"PUT":    endpoint(alterTimeout, s.createIndex),
+			"DELETE": endpoint(alterTimeout, s.dropIndex),
+		},
+		index + "/pause":  {"POST": endpoint(alterTimeout, s.pauseBuild)},
+		index + "/resume": {"POST": endpoint(alterTimeout, s.resumeBuild)},
+		index + "/spread": {"POST": endpoint(alterTimeout, s.spread)},
+	} {
+		mux.Handle(path, handler)
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		Refuse(w, api.Errorf(api.Error_NOT_FOUND, "no such path: GET /v1/tables lists the tables, and docs/api.md the paths"))
+	})
+	return mux
+}
+
+// methods dispatches by itself because ServeMux would not refuse in JSON.
+type methods map[string]http.HandlerFunc
+
+func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if handler := m[r.Method]; handler != nil {
+		handler(w, r)
+		return
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+	w.Header().Set("Allow", allowed)
+	send(w, http.StatusMethodNotAllowed, describeError(invalid("this path takes only %s", allowed)))
+}

@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/base64"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// write is what the bodies of all writes share.
+type write struct {
+	common
+	RequestID string  `json:"request_id"`
+	Retry     bool    `json:"retry"`
+	IfVersion *uint64 `json:"if_version"`
+	IfAbsent  bool    `json:"if_absent"`
+}
+
+type putBody struct {
+	write
+	Record record.Doc `json:"record"`
+}
+
+type updateBody struct {
+	write
+	Key    record.Doc `json:"key"`
+	Set    record.Doc `json:"set"`
+	Remove []string   `json:"remove"`
+}
+
+type deleteBody struct {
+	write
+	Key record.Doc `json:"key"`
+}
+
+type writeReply struct {
+	Version uint64     `json:"version"`
+	Token   string     `json:"token"`
+	Record  record.Doc `json:"record,omitzero"`
+}
+
+func (s server) put(ctx context.Context, t target, b putBody) (writeReply, error) {
+	if b.Record == nil {
+		return writeReply{}, missing("record")
+	}
+	return s.write(ctx, t, b.write, &api.WriteRequest{Op: api.WriteRequest_PUT, Fields: b.Record})
+}
+
+func (s server) update(ctx context.Context, t target, b updateBody) (writeReply, error) {
+	return s.write(ctx, t, b.write, &api.WriteRequest{
+		Op: api.WriteRequest_UPDATE, Key: b.Key, Fields: b.Set, Remove: b.Remove, ReturnRecord: true,
+	})
+}
+
+func (s server) delete(ctx context.Context, t target, b deleteBody) (writeReply, error) {
+	return s.write(ctx, t, b.write, &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: b.Key})
+}
+
+func (s server) write(ctx context.Context, t target, b write, req *api.WriteRequest) (writeReply, error) {
+	// The backend would make up an id, and the retry would be a second write.
+	if b.Retry && b.RequestID == "" {
+		return writeReply{}, invalid("retry needs the request_id of the earlier try")
+	}
+	req.Table, req.RequestId, req.Retry = t.table, []byte(b.RequestID), b.Retry
+	req.IfVersion, req.IfAbsent = b.IfVersion, b.IfAbsent
+	reply, err := s.backend.Write(ctx, req)
+	if err != nil {
+		return writeReply{}, public(err, api.Error_OUTCOME_UNKNOWN)
+	}
+	return writeReply{reply.Version, reply.Token, reply.Record}, nil
+}
+
+type getBody struct {
+	common
+	Key record.Doc `json:"key"`
+}
+
+// row has a version only if its record is whole.
+type row struct {
+	Record  record.Doc `json:"record"`
+	Version uint64     `json:"version,omitzero"`
+}
+
+func (s server) get(ctx context.Context, t target, b getBody) (row, error) {
+	reply, err := s.backend.Get(ctx, &api.GetRequest{Table: t.table, Key: b.Key})
+	return row{reply.GetRecord(), reply.GetVersion()}, err
+}
+
+type scanBody struct {
+	common
+	Limit  uint32 `json:"limit"`
+	Cursor string `json:"cursor"`
+}
+
+type page struct {
+	Rows   []row  `json:"rows"`
+	Cursor string `json:"cursor,omitzero"`
+}
+
+func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
+	cursor, err := base64.RawURLEncoding.Strict().DecodeString(b.Cursor)
+	if err != nil {
+		return page{}, invalid("the cursor is damaged: pass it on exactly as the last page returned it")
+	}
+	reply, err := s.backend.Scan(ctx, &api.ScanRequest{Table: t.table, Limit: b.Limit, Cursor: cursor})
+	return page{rows(reply.GetRecords(), reply.GetVersions()), base64.RawURLEncoding.EncodeToString(reply.GetCursor())}, err
+}
+
+func rows(records [][]byte, versions []uint64) []row {
+	all := make([]row, len(records))
+	for i := range all {
+		if all[i].Record = records[i]; i < len(versions) {
+			all[i].Version = versions[i]
+		}
+	}
+	return all
+}
+
+func missing(field string) error { return invalid("field %q is missing", field) }

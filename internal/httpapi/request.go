@@ -1,0 +1,149 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	dataTimeout  = 5 * time.Second
+	alterTimeout = time.Minute
+	maxTimeout   = 10 * time.Minute
+
+	// maxBodyBytes holds the largest record even if every character is escaped.
+	maxBodyBytes = 4 << 20
+	// maxDrainBytes of a larger body are read and dropped, since a client that
+	// is cut off while it sends never sees the reason.
+	maxDrainBytes = 64 << 20
+)
+
+// target is what a request's path names.
+type target struct{ table, index string }
+
+func (t target) indexName() *api.IndexName { return &api.IndexName{Table: t.table, Index: t.index} }
+
+// common is part of every body, and all of some.
+type common struct {
+	TimeoutMS uint32 `json:"timeout_ms"`
+}
+
+func (c common) timeoutMS() uint32 { return c.TimeoutMS }
+
+// endpoint makes a handler from a function of the decoded body.
+func endpoint[Body interface{ timeoutMS() uint32 }, Reply any](
+	usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
+) http.HandlerFunc {
+	handle := func(r *http.Request) (any, error) {
+		var body Body
+		if err := decode(r, &body); err != nil {
+			return nil, err
+		}
+		inURL, err := timeoutParameter(r)
+		if err != nil {
+			return nil, err
+		}
+		t := target{r.PathValue("table"), r.PathValue("index")}
+		if !utf8.ValidString(t.table) || !utf8.ValidString(t.index) {
+			return nil, invalid("invalid UTF-8 in the path")
+		}
+		asked := time.Duration(cmp.Or(body.timeoutMS(), inURL)) * time.Millisecond
+		ctx, cancel := context.WithTimeout(r.Context(), min(cmp.Or(asked, usual), maxTimeout))
+		defer cancel()
+		return serve(ctx, t, body)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		if reply, err := handle(r); err != nil {
+			Refuse(w, err)
+		} else {
+			send(w, http.StatusOK, reply)
+		}
+	}
+}
+
+func timeoutParameter(r *http.Request) (uint32, error) {
+	if r.URL.RawQuery == "" {
+		return 0, nil
+	}
+	text, ok := strings.CutPrefix(r.URL.RawQuery, "timeout_ms=")
+	ms, err := strconv.ParseUint(text, 10, 32)
+	if !ok || err != nil {
+		return 0, invalid("the only parameter that a URL takes is timeout_ms, a whole number; the rest goes in the body")
+	}
+	return uint32(ms), nil
+}
+
+// decode reads the body as JSON whatever its content type, so that a plain
+// `curl -d` works. Guard is what keeps a web page's forms out. No body means {}.
+func decode(r *http.Request, into any) error {
+	text, err := io.ReadAll(io.LimitReader(r.Body, maxBodyBytes+1))
+	switch {
+	case err != nil:
+		return invalid("the body could not be read to its end")
+	case len(text) > maxBodyBytes:
+		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
+		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", maxBodyBytes>>20)
+	case len(text) == 0:
+		return nil
+	case string(bytes.TrimSpace(text)) == "null":
+		return invalid("the body must be a JSON object")
+	}
+	return explain(json.Unmarshal(text, into, json.RejectUnknownMembers(true)))
+}
+
+// explain says what is wrong with a body in the caller's terms instead of Go's.
+func explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if errors.Is(err, jsontext.ErrDuplicateName) {
+			return invalid("duplicate field %.64q", syntax.JSONPointer.LastToken())
+		}
+		return invalid("malformed JSON at byte %d: %.200v", syntax.ByteOffset, syntax.Err)
+	}
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return invalid("malformed JSON")
+	}
+	place := cmp.Or(strings.ReplaceAll(strings.TrimPrefix(string(semantic.JSONPointer), "/"), "/", "."), "the body")
+	if errors.Is(err, json.ErrUnknownName) {
+		return invalid("unknown field %.64q", place)
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return invalid("%s: %s", place, refusal.Message)
+	}
+	return invalid("%s must be %s", place, describeType(semantic.GoType))
+}
+
+func describeType(t reflect.Type) string {
+	switch t.Kind() {
+	case reflect.Bool:
+		return "true or false"
+	case reflect.String:
+		return "a string"
+	case reflect.Uint32, reflect.Uint64:
+		return "a whole number from 0 to " + strconv.FormatUint(1<<t.Bits()-1, 10)
+	case reflect.Slice:
+		return "a list"
+	default:
+		return "a JSON object"
+	}
+}
+
+func invalid(format string, args ...any) *api.Error {
+	return api.Errorf(api.Error_INVALID, format, args...)
+}

@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+type tableBody struct {
+	common
+	Key    []string `json:"key"`
+	Shards *uint32  `json:"shards"`
+}
+
+type tableReply struct {
+	Name    string   `json:"name"`
+	Key     []string `json:"key"`
+	Shards  int      `json:"shards"`
+	Indexes []string `json:"indexes"`
+}
+
+type tablesReply struct {
+	Tables []tableReply `json:"tables"`
+}
+
+// done is the reply that says no more than its status.
+type done struct{}
+
+func describeTable(table *api.Table) tableReply {
+	reply := tableReply{Name: table.Name, Key: table.Key, Shards: len(table.Ranges)}
+	for _, x := range namedIndexes(table) {
+		reply.Indexes = append(reply.Indexes, x.Name)
+	}
+	return reply
+}
+
+func (s server) createTable(ctx context.Context, t target, b tableBody) (tableReply, error) {
+	shards, err := shardCount(b.Shards)
+	if err != nil {
+		return tableReply{}, err
+	}
+	create := &api.CreateTable{Name: t.table, Key: b.Key, Shards: shards}
+	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
+		return tableReply{}, err
+	}
+	return s.getTable(ctx, t, b.common)
+}
+
+// shardCount returns 0, which leaves it to the catalog, only if none was given.
+func shardCount(given *uint32) (uint32, error) {
+	if given == nil {
+		return 0, nil
+	}
+	if *given == 0 {
+		return 0, invalid("shards must be from 1 to %d", schema.MaxShards)
+	}
+	return *given, nil
+}
+
+func (s server) dropTable(ctx context.Context, t target, _ common) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.table}})
+}
+
+func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) {
+	if _, err := s.backend.Alter(ctx, req); err != nil {
+		return done{}, public(err, api.Error_OUTCOME_UNKNOWN)
+	}
+	return done{}, nil
+}
+
+func (s server) getTable(ctx context.Context, t target, _ common) (tableReply, error) {
+	table, err := s.table(ctx, t)
+	if err != nil {
+		return tableReply{}, err
+	}
+	return describeTable(table), nil
+}
+
+func (s server) listTables(ctx context.Context, _ target, _ common) (reply tablesReply, err error) {
+	view, err := s.view(ctx)
+	if err != nil {
+		return reply, err
+	}
+	for _, table := range view.Tables() {
+		if !table.Dropping {
+			reply.Tables = append(reply.Tables, describeTable(table))
+		}
+	}
+	return reply, nil
+}
+
+func (s server) table(ctx context.Context, t target) (*api.Table, error) {
+	view, err := s.view(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if table := view.TableNamed(t.table); table != nil {
+		return table, nil
+	}
+	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", t.table)
+}
+
+// view returns the catalog as it is now, so that a change made through one
+// node shows at once on every other. If that takes more than half the time
+// left, the catalog is probably down, and this node's copy has to do.
+func (s server) view(ctx context.Context) (*topology.View, error) {
+	deadline, _ := ctx.Deadline()
+	half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	whole, err := s.backend.Catalog(half, &api.CatalogRequest{Fresh: true})
+	if err != nil {
+		if whole, err = s.backend.Catalog(ctx, &api.CatalogRequest{}); err != nil {
+			return nil, err
+		}
+	}
+	return new(topology.View).Apply(whole), nil
+}

@@ -188,7 +188,7 @@ func (c *Client) readyIndex(view *topology.View, tableName, name string) (*api.I
 	case index == nil:
 		return nil, nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", tableName, name)
 	case index.State == api.Index_FAILED:
-		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "the build of index %q failed: %s", name, index.Failure)
+		return nil, nil, buildFailed(index)
 	case index.State != api.Index_READY:
 		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built; query it once it is ready", name)
 	default:

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// Index is one of a table's indexes.
+type Index struct {
+	table Table
+	name  string
+}
+
+// Index returns an index by name. It need not exist yet.
+func (t Table) Index(name string) Index { return Index{table: t, name: name} }
+
+// IndexSpec defines an index. Only Partition is required. A record that lacks a
+// partition or sort field is not in the index.
+type IndexSpec struct {
+	// Partition names the fields that every query gives a value for.
+	Partition []string
+	// Sort names the fields that order the rows of one value.
+	Sort []string
+	// Where, unless nil, admits only the records with these fields' values.
+	Where any
+	// Include names more fields for the rows to carry.
+	Include []string
+	// Unique refuses a write that would give two records the same partition fields.
+	Unique bool
+	// CaseInsensitive compares text in the partition fields without regard to case.
+	CaseInsensitive bool
+	// NoSpreading keeps every value on one shard, however many writes it takes.
+	NoSpreading bool
+	// CheckOnRead makes writes cheaper and queries dearer: each row is checked
+	// against its record, instead of being marked before it leaves.
+	CheckOnRead bool
+	// Shards is fixed for the index's life. With 0, the cluster chooses.
+	Shards int
+}
+
+// Create starts to build the index, and returns at once. Writes go on meanwhile,
+// and queries get [ErrIndexNotReady]. It succeeds if the same index exists.
+func (x Index) Create(ctx context.Context, spec IndexSpec) error {
+	where, err := document(spec.Where)
+	if err != nil {
+		return err
+	}
+	_, err = x.table.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{
+		Name: x.fullName(),
+		Definition: &api.IndexDefinition{
+			Partition: spec.Partition, Sort: spec.Sort, Where: where, Include: spec.Include,
+			Unique: spec.Unique, CaseInsensitive: spec.CaseInsensitive,
+			NoSpreading: spec.NoSpreading, CheckOnRead: spec.CheckOnRead, Shards: uint32(spec.Shards),
+		},
+	}}})
+	return err
+}
+
+// Drop deletes the index, or cancels its build.
+func (x Index) Drop(ctx context.Context) error {
+	_, err := x.table.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: x.fullName()}})
+	return err
+}
+
+// Status returns the index's definition, state, progress and lag.
+func (x Index) Status(ctx context.Context) (*api.IndexStatusReply, error) {
+	return x.table.client.IndexStatus(ctx, x.fullName())
+}
+
+// AwaitReady returns once the index answers queries, or with [ErrIndexNotReady]
+// if its build fails. It waits through outages for as long as the context
+// allows. Watch, unless nil, sees each status on the way, the last included.
+func (x Index) AwaitReady(ctx context.Context, watch func(*api.IndexStatusReply)) error {
+	const firstPause, maxPause = 10 * time.Millisecond, 200 * time.Millisecond
+	for pause := firstPause; ; pause = min(2*pause, maxPause) {
+		status, err := x.Status(ctx)
+		if err != nil && !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		if err == nil && watch != nil {
+			watch(status)
+		}
+		switch index := status.GetIndex(); index.GetState() {
+		case api.Index_READY:
+			return nil
+		case api.Index_FAILED:
+			return buildFailed(index)
+		}
+		select {
+		case <-time.After(pause):
+		case <-x.table.client.life.Done():
+			return closedError()
+		case <-ctx.Done():
+			return withCause(ctx, api.Errorf(api.Error_INDEX_NOT_READY, "gave up waiting for index %q, whose build goes on", x.name))
+		}
+	}
+}
+
+func (x Index) fullName() *api.IndexName { return &api.IndexName{Table: x.table.name, Index: x.name} }
+
+func buildFailed(index *api.Index) error {
+	return api.Errorf(api.Error_INDEX_NOT_READY, "the build of index %q failed: %s", index.Name, index.Failure)
+}

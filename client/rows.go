@@ -1,0 +1,88 @@
+package client
+
+import (
+	"iter"
+	"time"
+
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// Row is one result of a scan or a query.
+type Row struct {
+	Record record.Doc
+	// Version is 0 if the row has only the fields that an index keeps.
+	Version uint64
+}
+
+// Decode fills in a struct or a map.
+func (r Row) Decode(into any) error { return record.Unmarshal(r.Record, into) }
+
+// Page is one reply to a query.
+type Page struct {
+	Rows []Row
+	// Cursor leads to the next page, and is empty on the last.
+	Cursor string
+	// Lag bounds the age of any write that the page may lack, if LagKnown.
+	// However large it is, no row is there that had stopped matching.
+	Lag      time.Duration
+	LagKnown bool
+}
+
+// Decode returns rows as values of the application's type.
+func Decode[T any](rows []Row) ([]T, error) {
+	values := make([]T, len(rows))
+	for i, row := range rows {
+		if err := row.Decode(&values[i]); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// As yields the rows of a scan or a query as values of the application's type,
+// and stops after the first error.
+func As[T any](rows iter.Seq2[Row, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for row, err := range rows {
+			var value T
+			if err == nil {
+				err = row.Decode(&value)
+			}
+			if !yield(value, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func rows(records [][]byte, versions []uint64) []Row {
+	all := make([]Row, len(records))
+	for i, doc := range records {
+		all[i].Record = doc
+		if i < len(versions) {
+			all[i].Version = versions[i]
+		}
+	}
+	return all
+}
+
+// paged yields the rows of one page after another.
+func paged(first string, read func(cursor string) (Page, error)) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for cursor := first; ; {
+			page, err := read(cursor)
+			if err != nil {
+				yield(Row{}, err)
+				return
+			}
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			if cursor = page.Cursor; cursor == "" {
+				return
+			}
+		}
+	}
+}

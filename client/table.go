@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// Fields is a record, a key or a match without a struct of its own.
+type Fields = map[string]any
+
+// Table reads and writes one table's records as the application's own values.
+// Wherever it takes an `any`, that is a struct, a [Fields] or a [record.Doc],
+// converted by [record.Marshal] and [record.Unmarshal].
+type Table struct {
+	client  *Client
+	session *Session
+	name    string
+}
+
+// Table returns a table by name. It need not exist yet.
+func (c *Client) Table(name string) Table { return Table{client: c, name: name} }
+
+// TableSpec defines a table.
+type TableSpec struct {
+	// Key names the fields that identify a record.
+	Key []string
+	// Shards is fixed for the table's life. With 0, the cluster chooses.
+	Shards int
+}
+
+// Create returns once the table serves. It succeeds if the same table exists.
+func (t Table) Create(ctx context.Context, spec TableSpec) error {
+	_, err := t.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{
+		CreateTable: &api.CreateTable{Name: t.name, Key: spec.Key, Shards: uint32(spec.Shards)},
+	}})
+	return err
+}
+
+// Drop deletes the table with its records and indexes.
+func (t Table) Drop(ctx context.Context) error {
+	_, err := t.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.name}})
+	return err
+}
+
+// Commit is the result of a write.
+type Commit struct {
+	// Version rises with every write to the record, also across a delete.
+	Version uint64
+	// Token makes a query reflect this write. A [Session] carries it by itself.
+	Token string
+	// Record is the record as written, after an update.
+	Record record.Doc
+}
+
+// WriteOption adds to a write.
+type WriteOption func(*api.WriteRequest)
+
+// IfVersion fails the write with [ErrConditionFailed] unless the record has this version.
+func IfVersion(version uint64) WriteOption {
+	return func(req *api.WriteRequest) { req.IfVersion = &version }
+}
+
+// IfAbsent fails the write with [ErrConditionFailed] if the record exists.
+func IfAbsent() WriteOption { return func(req *api.WriteRequest) { req.IfAbsent = true } }
+
+// Remove makes an update take fields away.
+func Remove(fields ...string) WriteOption {
+	return func(req *api.WriteRequest) { req.Remove = append(req.Remove, fields...) }
+}
+
+// RequestID names a write, so that it can be sent again after [ErrOutcomeUnknown].
+func RequestID(id []byte) WriteOption { return func(req *api.WriteRequest) { req.RequestId = id } }
+
+// RetryOf repeats the write that had this request id. The result holds for both.
+func RetryOf(id []byte) WriteOption {
+	return func(req *api.WriteRequest) { req.RequestId, req.Retry = id, true }
+}
+
+// Put writes a whole record, in place of any with the same key.
+func (t Table) Put(ctx context.Context, value any, options ...WriteOption) (Commit, error) {
+	return t.write(ctx, &api.WriteRequest{Op: api.WriteRequest_PUT}, nil, value, options)
+}
+
+// Update sets some fields of a record, or fails with [ErrNotFound]. Set may be nil.
+func (t Table) Update(ctx context.Context, key, set any, options ...WriteOption) (Commit, error) {
+	return t.write(ctx, &api.WriteRequest{Op: api.WriteRequest_UPDATE, ReturnRecord: true}, key, set, options)
+}
+
+// Delete removes a record.
+func (t Table) Delete(ctx context.Context, key any, options ...WriteOption) (Commit, error) {
+	return t.write(ctx, &api.WriteRequest{Op: api.WriteRequest_DELETE}, key, nil, options)
+}
+
+func (t Table) write(ctx context.Context, req *api.WriteRequest, key, fields any, options []WriteOption) (_ Commit, err error) {
+	req.Table = t.name
+	if req.Key, err = document(key); err != nil {
+		return Commit{}, err
+	}
+	if req.Fields, err = document(fields); err != nil {
+		return Commit{}, err
+	}
+	for _, option := range options {
+		option(req)
+	}
+	reply, err := t.client.Write(ctx, req)
+	if err != nil {
+		return Commit{}, err
+	}
+	if t.session != nil {
+		err = t.session.Add(reply.Token)
+	}
+	return Commit{Version: reply.Version, Token: reply.Token, Record: reply.Record}, err
+}
+
+// Get fills in a record and returns its version, or fails with [ErrNotFound].
+func (t Table) Get(ctx context.Context, key, into any) (version uint64, err error) {
+	doc, err := document(key)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := t.client.Get(ctx, &api.GetRequest{Table: t.name, Key: doc})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Version, record.Unmarshal(reply.Record, into)
+}
+
+// Scan yields every record, a page at a time, and stops after the first error.
+// It is no snapshot, but a record that exists throughout comes exactly once.
+func (t Table) Scan(ctx context.Context) iter.Seq2[Row, error] {
+	const pageRows = 1000
+	return paged("", func(cursor string) (Page, error) {
+		reply, err := t.client.Scan(ctx, &api.ScanRequest{Table: t.name, Limit: pageRows, Cursor: []byte(cursor)})
+		return Page{Rows: rows(reply.GetRecords(), reply.GetVersions()), Cursor: string(reply.GetCursor())}, err
+	})
+}
+
+// document converts a value, of which nil has no fields.
+func document(value any) (record.Doc, error) {
+	if value == nil {
+		return nil, nil
+	}
+	return record.Marshal(value)
+}

@@ -1,0 +1,89 @@
+package pebblekv
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// wantFatal runs use on an engine, and expects it to end in Fatal or a failed Open.
+func wantFatal(t *testing.T, fs vfs.FS, message string, use func(*Engine)) {
+	t.Helper()
+	ended := make(chan error, 16)
+	go func() {
+		e, err := Open(Config{FS: fs, Dir: "state", Log: slog.New(slog.DiscardHandler), Fatal: func(err error) {
+			ended <- err
+			select {}
+		}})
+		if err == nil {
+			use(e)
+		}
+		ended <- err
+	}()
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), message) {
+		t.Fatalf("got %v, want %q", err, message)
+	}
+}
+
+func fill(e *Engine) {
+	s := e.Space(1)
+	for i := range 2000 {
+		s.Set(fmt.Append(nil, "key", i), fmt.Append(nil, "value", i))
+	}
+	s.Commit()
+}
+
+func TestCorruptionNeverPassesForAnAbsentKey(t *testing.T) {
+	for name, read := range map[string]func(*Engine){
+		"get":  func(e *Engine) { e.Space(1).Get([]byte("key0")) },
+		"scan": func(e *Engine) { e.Space(1).Scan(nil, nil, true, func(_, _ []byte) bool { return true }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			e, err := Open(Config{FS: fs, Dir: "state"})
+			must(t, err)
+			fill(e)
+			must(t, e.Close())
+			names, err := fs.List("state")
+			must(t, err)
+			for _, name := range names {
+				if strings.HasSuffix(name, ".sst") {
+					f, err := fs.OpenReadWrite("state/"+name, vfs.WriteCategoryUnspecified)
+					must(t, err)
+					_, err = f.WriteAt([]byte("damage"), 100)
+					must(t, errors.Join(err, f.Close()))
+				}
+			}
+			wantFatal(t, fs, "the data in state is corrupt", read)
+		})
+	}
+}
+
+func TestFullDiskIsFatal(t *testing.T) {
+	var full atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	wantFatal(t, fs, "the disk that holds state is full", func(e *Engine) {
+		fill(e)
+		full.Store(true)
+		e.Flush()
+	})
+}

@@ -1,0 +1,185 @@
+package quillmart
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// The names of the tables and indexes.
+const (
+	Accounts       = "accounts"
+	Orders         = "orders"
+	ByEmail        = "by_email"
+	OpenByMerchant = "open_by_merchant"
+	ByStatus       = "by_status"
+)
+
+const pollInterval = 20 * time.Millisecond
+
+// Layout says how the tables and indexes are sharded and kept.
+type Layout struct {
+	AccountShards  uint32 `json:"account_shards"`
+	OrderShards    uint32 `json:"order_shards"`
+	EmailShards    uint32 `json:"email_shards"`
+	MerchantShards uint32 `json:"merchant_shards"`
+	StatusShards   uint32 `json:"status_shards"`
+	// These two go into the definitions of the orders' indexes.
+	CheckOnRead bool `json:"check_on_read"`
+	NoSpreading bool `json:"no_spreading"`
+}
+
+// FullLayout is Quillmart's own, which benchmarks use at every size.
+var FullLayout = Layout{AccountShards: 30, OrderShards: 270, EmailShards: 16, MerchantShards: 64, StatusShards: 32}
+
+// EmailIndex defines the index that logins use.
+func (l Layout) EmailIndex() *api.CreateIndex {
+	return &api.CreateIndex{
+		Name:       &api.IndexName{Table: Accounts, Index: ByEmail},
+		Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true, Shards: l.EmailShards},
+	}
+}
+
+// MerchantIndex defines the index of each merchant's open orders.
+func (l Layout) MerchantIndex() *api.CreateIndex {
+	index := l.ordersBy(OpenByMerchant, "merchant_id", l.MerchantShards)
+	index.Definition.Where = statusDoc(Open)
+	index.Definition.Include = []string{"buyer_id", "total"}
+	return index
+}
+
+// StatusIndex defines an index with two values, one of them very hot.
+func (l Layout) StatusIndex() *api.CreateIndex { return l.ordersBy(ByStatus, "status", l.StatusShards) }
+
+func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
+	return &api.CreateIndex{
+		Name: &api.IndexName{Table: Orders, Index: name},
+		Definition: &api.IndexDefinition{
+			Partition: []string{field}, Sort: []string{"created_at"}, Shards: shards,
+			CheckOnRead: l.CheckOnRead, NoSpreading: l.NoSpreading,
+		},
+	}
+}
+
+// Create makes both tables and the indexes by email and by merchant, unless
+// they exist, and returns once they are ready.
+func (s Shop) Create(ctx context.Context, l Layout) error {
+	for _, table := range []*api.CreateTable{
+		{Name: Accounts, Key: []string{"id"}, Shards: l.AccountShards},
+		{Name: Orders, Key: []string{"id"}, Shards: l.OrderShards},
+	} {
+		if err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}); err != nil {
+			return fmt.Errorf("creating table %s: %w", table.Name, err)
+		}
+	}
+	if err := s.Build(ctx, l.EmailIndex()); err != nil {
+		return err
+	}
+	return s.Build(ctx, l.MerchantIndex())
+}
+
+// Build makes an index, unless it exists, and returns once it is ready.
+func (s Shop) Build(ctx context.Context, index *api.CreateIndex) error {
+	err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: index}})
+	for ; err == nil; time.Sleep(pollInterval) {
+		var status *api.IndexStatusReply
+		err = Persist(ctx, func() (err error) {
+			status, err = s.Cluster.IndexStatus(ctx, index.Name)
+			return err
+		})
+		switch status.GetIndex().GetState() {
+		case api.Index_READY:
+			return nil
+		case api.Index_FAILED:
+			err = fmt.Errorf("the build failed: %s", status.Index.Failure)
+		}
+	}
+	return fmt.Errorf("building index %s: %w", index.Name.Index, err)
+}
+
+// Drop removes an index, if there is one.
+func (s Shop) Drop(ctx context.Context, name *api.IndexName) error {
+	err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}})
+	for ; err == nil; time.Sleep(pollInterval) {
+		_, err = s.Cluster.IndexStatus(ctx, name)
+	}
+	if Code(err) == api.Error_NOT_FOUND {
+		return nil
+	}
+	return fmt.Errorf("dropping index %s: %w", name.Index, err)
+}
+
+func (s Shop) alter(ctx context.Context, req *api.AlterRequest) error {
+	return Persist(ctx, func() error {
+		_, err := s.Cluster.Alter(ctx, req)
+		return err
+	})
+}
+
+// The documents below start with room for what they will hold, so that each costs one allocation.
+
+// Doc returns the account as a record.
+func (a Account) Doc() record.Doc {
+	return make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)).
+		With("id", record.Int(a.ID)).
+		With("email", record.Text(a.Email)).
+		With("profile", record.Text(a.Profile))
+}
+
+// Doc returns the order as a record.
+func (o Order) Doc() record.Doc {
+	return make(record.Doc, 0, 152+len(o.Note)).
+		With("id", record.Int(o.ID)).
+		With("merchant_id", record.Int(o.Merchant)).
+		With("buyer_id", record.Int(o.Buyer)).
+		With("status", record.Text(o.Status())).
+		With("created_at", record.Int(o.CreatedAt)).
+		With("total", record.Int(o.Total)).
+		With("note", record.Text(o.Note))
+}
+
+func intDoc(name string, n int64) record.Doc {
+	return make(record.Doc, 0, 32).With(name, record.Int(n))
+}
+
+func textDoc(name, text string) record.Doc {
+	return make(record.Doc, 0, 16+len(name)+len(text)).With(name, record.Text(text))
+}
+
+func statusDoc(status string) record.Doc { return textDoc("status", status) }
+
+// parseAccount leaves out the profile, as parseOrder does the note. No check reads them.
+func parseAccount(doc record.Doc) (a Account) {
+	for name, value := range doc.All() {
+		switch string(name) {
+		case "id":
+			a.ID, _ = value.Int()
+		case "email":
+			a.Email, _ = value.Text()
+		}
+	}
+	return a
+}
+
+func parseOrder(doc record.Doc) (o Order) {
+	for name, value := range doc.All() {
+		switch string(name) {
+		case "id":
+			o.ID, _ = value.Int()
+		case "merchant_id":
+			o.Merchant, _ = value.Int()
+		case "buyer_id":
+			o.Buyer, _ = value.Int()
+		case "status":
+			o.Open = string(value.Raw()) == Open
+		case "created_at":
+			o.CreatedAt, _ = value.Int()
+		case "total":
+			o.Total, _ = value.Int()
+		}
+	}
+	return o
+}

@@ -1,0 +1,168 @@
+package quillmart
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	// PageRows is how many orders a merchant sees at once.
+	PageRows = 50
+	// AnyMerchant asks for all open orders, from the index by status.
+	AnyMerchant = 0
+	// UnknownLag is the lag of a page that promises nothing about what it lacks.
+	UnknownLag time.Duration = -1
+
+	scanRows = 1000
+)
+
+// Query asks for the newest open orders of a merchant.
+type Query struct {
+	Merchant int64
+	// Until, unless 0, leaves out orders created later.
+	Until int64
+	// Token, unless empty, names a write that the page must reflect.
+	Token string
+}
+
+// Page answers a Query, newest first. Its rows have what the index holds.
+type Page struct {
+	Rows []Order
+	Lag  time.Duration
+}
+
+// Cluster is what a Shop needs of a Ledgerline client.
+type Cluster interface {
+	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
+	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
+	IndexStatus(context.Context, *api.IndexName) (*api.IndexStatusReply, error)
+}
+
+// Shop is Quillmart's application, written for Ledgerline.
+type Shop struct{ Cluster Cluster }
+
+// PutAccount writes an account. It fails with DUPLICATE if another has the email.
+func (s Shop) PutAccount(ctx context.Context, a Account) error {
+	_, err := s.Cluster.Write(ctx, &api.WriteRequest{Table: Accounts, Fields: a.Doc()})
+	return err
+}
+
+// SignUp is PutAccount: Ledgerline has no cheaper way for data that is known to be unique.
+func (s Shop) SignUp(ctx context.Context, a Account) error { return s.PutAccount(ctx, a) }
+
+// ChangeEmail gives an account another email. It fails with DUPLICATE if that is taken.
+func (s Shop) ChangeEmail(ctx context.Context, a Account, to string) error {
+	_, err := s.update(ctx, Accounts, a.ID, textDoc("email", to))
+	return err
+}
+
+// Login returns the account that has an email, or one with id 0.
+func (s Shop) Login(ctx context.Context, email string) (Account, error) {
+	reply, err := s.Cluster.Query(ctx, &api.QueryRequest{Table: Accounts, Index: ByEmail, Match: textDoc("email", email)})
+	if err != nil || len(reply.Records) == 0 {
+		return Account{}, err
+	}
+	return parseAccount(reply.Records[0]), nil
+}
+
+// PutOrder writes an order.
+func (s Shop) PutOrder(ctx context.Context, o Order) (token string, err error) {
+	reply, err := s.Cluster.Write(ctx, &api.WriteRequest{Table: Orders, Fields: o.Doc()})
+	return reply.GetToken(), err
+}
+
+// CloseOrder closes an order.
+func (s Shop) CloseOrder(ctx context.Context, o Order) (token string, err error) {
+	return s.update(ctx, Orders, o.ID, statusDoc(Closed))
+}
+
+// Annotate stores an order's note, which no index uses.
+func (s Shop) Annotate(ctx context.Context, o Order) error {
+	_, err := s.update(ctx, Orders, o.ID, textDoc("note", o.Note))
+	return err
+}
+
+func (s Shop) update(ctx context.Context, table string, id int64, set []byte) (token string, err error) {
+	reply, err := s.Cluster.Write(ctx, &api.WriteRequest{Table: table, Op: api.WriteRequest_UPDATE, Key: intDoc("id", id), Fields: set})
+	return reply.GetToken(), err
+}
+
+// List fills in a page, and reuses its rows.
+func (s Shop) List(ctx context.Context, q Query, page *Page) error {
+	req := openOrders(q.Merchant)
+	req.Descending, req.Limit = true, PageRows
+	if q.Until != 0 {
+		req.Upper = &api.Bound{Fields: intDoc("created_at", q.Until)}
+	}
+	if q.Token != "" {
+		req.Tokens = []string{q.Token}
+	}
+	reply, err := s.Cluster.Query(ctx, req)
+	if err != nil {
+		return err
+	}
+	page.Rows, page.Lag = page.Rows[:0], UnknownLag
+	for _, doc := range reply.Records {
+		page.Rows = append(page.Rows, parseOrder(doc))
+	}
+	if reply.LagMs != nil {
+		page.Lag = time.Duration(*reply.LagMs) * time.Millisecond
+	}
+	return nil
+}
+
+func openOrders(merchant int64) *api.QueryRequest {
+	if merchant == AnyMerchant {
+		return &api.QueryRequest{Table: Orders, Index: ByStatus, Match: statusDoc(Open)}
+	}
+	return &api.QueryRequest{Table: Orders, Index: OpenByMerchant, Match: intDoc("merchant_id", merchant)}
+}
+
+// EachListed visits all of a merchant's open orders as the index has them, oldest first.
+func (s Shop) EachListed(ctx context.Context, merchant int64, visit func(Order)) error {
+	for cursor := ""; ; {
+		var reply *api.QueryReply
+		err := Persist(ctx, func() (err error) {
+			req := openOrders(merchant)
+			req.Limit, req.Cursor = scanRows, cursor
+			reply, err = s.Cluster.Query(ctx, req)
+			return err
+		})
+		for _, doc := range reply.GetRecords() {
+			visit(parseOrder(doc))
+		}
+		if cursor = reply.GetCursor(); cursor == "" {
+			return err
+		}
+	}
+}
+
+// EachAccount visits every account in the table.
+func (s Shop) EachAccount(ctx context.Context, visit func(Account)) error {
+	return s.scan(ctx, Accounts, func(doc []byte) { visit(parseAccount(doc)) })
+}
+
+// EachOrder visits every order in the table.
+func (s Shop) EachOrder(ctx context.Context, visit func(Order)) error {
+	return s.scan(ctx, Orders, func(doc []byte) { visit(parseOrder(doc)) })
+}
+
+func (s Shop) scan(ctx context.Context, table string, visit func(doc []byte)) error {
+	for cursor := []byte(nil); ; {
+		var reply *api.ScanReply
+		err := Persist(ctx, func() (err error) {
+			reply, err = s.Cluster.Scan(ctx, &api.ScanRequest{Table: table, Limit: scanRows, Cursor: cursor})
+			return err
+		})
+		for _, doc := range reply.GetRecords() {
+			visit(doc)
+		}
+		if cursor = reply.GetCursor(); len(cursor) == 0 {
+			return err
+		}
+	}
+}

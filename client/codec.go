@@ -9,36 +9,24 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
 // listField is the one field of api.DirectRequests and of api.DirectReplies.
 const listField = 1
 
-// batch is a serialized api.DirectRequests. A request is serialized as it is
-// queued, so the client holds nothing of its caller's after the call.
-type batch struct {
-	data []byte
-	// last is the highest request id in it.
-	last uint64
+// putRequest queues a request as a piece of an api.DirectRequests. It is serialized
+// at once, so the client holds nothing of its caller's after the call.
+func putRequest(queue *rpc.Outbox, req *api.DirectRequest) {
+	size := req.SizeVT()
+	queue.Put(protowire.SizeTag(listField)+protowire.SizeBytes(size), func(piece []byte) {
+		head := protowire.AppendVarint(protowire.AppendTag(piece[:0], listField, protowire.BytesType), uint64(size))
+		_, _ = req.MarshalToSizedBufferVT(piece[len(head):]) // It cannot fail: the message has no foreign types.
+	})
 }
 
-func (b *batch) add(req *api.DirectRequest, size int) {
-	b.data = slices.Grow(b.data, protowire.SizeTag(listField)+protowire.SizeBytes(size))
-	b.data = protowire.AppendVarint(protowire.AppendTag(b.data, listField, protowire.BytesType), uint64(size))
-	at := len(b.data)
-	b.data = b.data[:at+size]
-	_, _ = req.MarshalToSizedBufferVT(b.data[at:]) // It cannot fail: the message has no foreign types.
-	b.last = req.Id
-}
-
-// directCodec sends a *batch and receives an *api.DirectReplies.
-type directCodec struct{}
-
-func (directCodec) Name() string { return "proto" }
-
-func (directCodec) Marshal(v any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{mem.SliceBuffer(v.(*batch).data)}, nil
-}
+// directCodec sends an rpc.Batch and receives an *api.DirectReplies.
+type directCodec struct{ rpc.Codec }
 
 // Unmarshal gives each reply one copy of its own bytes, for its records to point
 // into. A caller who keeps a reply thus keeps nobody else's alive.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
 // These are for errors.Is. For the message and the retry hint, use errors.As
@@ -49,12 +50,10 @@ func fromStatus(err error) (_ *api.Error, answered bool) {
 	if e, ok := errors.AsType[*api.Error](err); ok {
 		return e, true
 	}
-	s := status.Convert(err)
-	for _, detail := range s.Details() {
-		if e, ok := detail.(*api.Error); ok {
-			return e, true
-		}
+	if e := rpc.FromStatus(err); e != nil {
+		return e, true
 	}
+	s := status.Convert(err)
 	switch s.Code() {
 	case codes.Unauthenticated:
 		return api.Errorf(api.Error_UNAUTHENTICATED, "%s", s.Message()), true

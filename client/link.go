@@ -11,13 +11,10 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
 const (
-	// A batch is closed at batchBytes, so with its last request it stays under
-	// the 4 MB that a gRPC server takes.
-	batchBytes      = 1 << 20
-	maxRequestBytes = 2 << 20
 	// Beyond these a link refuses requests as overloaded.
 	maxQueuedBytes = 32 << 20
 	maxUnanswered  = 1 << 16
@@ -68,16 +65,13 @@ type link struct {
 	client  *Client
 	node    uint32
 	suspect atomic.Bool
-	// wake tells the sender that the queue has something.
-	wake chan struct{}
 
 	mu sync.Mutex
 	// hangUp ends the stream, and is nil while there is none.
 	hangUp   context.CancelCauseFunc
 	redialAt time.Time
 	waiting  map[uint64]inbox
-	queue    []batch
-	queued   int
+	queue    *rpc.Outbox
 	// Requests with ids in (sentID, lastID] have not left the queue.
 	sentID, lastID uint64
 
@@ -90,7 +84,7 @@ type link struct {
 
 func (c *Client) link(node uint32) *link {
 	return c.links.get(node, func() *link {
-		l := &link{client: c, node: node, wake: make(chan struct{}, 1), waiting: map[uint64]inbox{}}
+		l := &link{client: c, node: node, queue: rpc.NewOutbox(), waiting: map[uint64]inbox{}}
 		l.watchdog = time.AfterFunc(hangUpAfter, l.watch)
 		l.watchdog.Stop()
 		return l
@@ -104,7 +98,7 @@ func (l *link) send(req *api.DirectRequest, events inbox, now time.Time) (uint64
 	if l.hangUp == nil && !l.dial(now) {
 		return 0, errLinkDown
 	}
-	if l.queued >= maxQueuedBytes || len(l.waiting) >= maxUnanswered {
+	if l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered {
 		return 0, errLinkFull
 	}
 	if !l.owes() {
@@ -131,16 +125,7 @@ func (l *link) owes() bool { return len(l.waiting) > 0 || l.pinged }
 func (l *link) enqueue(req *api.DirectRequest) {
 	l.lastID++
 	req.Id = l.lastID
-	if n := len(l.queue); n == 0 || len(l.queue[n-1].data) >= batchBytes {
-		l.queue = append(l.queue, batch{})
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
-	}
-	size := req.SizeVT()
-	l.queue[len(l.queue)-1].add(req, size)
-	l.queued += size
+	putRequest(l.queue, req)
 }
 
 // watch runs on the watchdog, for as long as the node owes an answer.
@@ -209,22 +194,19 @@ func (l *link) stream(ctx context.Context, hangUp context.CancelCauseFunc, addre
 
 // drain sends all that was queued while it sent the last batch, as the next one.
 func (l *link) drain(ctx context.Context, stream grpc.ClientStream) {
-	var batches []batch
 	for {
 		l.mu.Lock()
-		batches, l.queue, l.queued = l.queue, batches[:0], 0
-		if len(batches) > 0 {
-			l.sentID = batches[len(batches)-1].last
-		}
+		batch, ok := l.queue.Take()
+		l.sentID = l.lastID
 		l.mu.Unlock()
-		for i := range batches {
-			if stream.SendMsg(&batches[i]) != nil {
+		if ok {
+			if stream.SendMsg(batch) != nil {
 				return // The receiver learns why.
 			}
+			continue
 		}
-		clear(batches)
 		select {
-		case <-l.wake:
+		case <-l.queue.Ready():
 		case <-ctx.Done():
 			return
 		}
@@ -279,5 +261,6 @@ func (l *link) fail(node *api.Node, cause error) {
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
-	l.queue, l.queued, l.pinged = nil, 0, false
+	l.pinged = false
+	l.queue.Discard()
 }

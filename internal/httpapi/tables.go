@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/describe"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
@@ -15,36 +16,21 @@ type tableBody struct {
 	Shards *uint32  `json:"shards"`
 }
 
-type tableReply struct {
-	Name    string   `json:"name"`
-	Key     []string `json:"key"`
-	Shards  int      `json:"shards"`
-	Indexes []string `json:"indexes"`
-}
-
 type tablesReply struct {
-	Tables []tableReply `json:"tables"`
+	Tables []describe.Table `json:"tables"`
 }
 
 // done is the reply that says no more than its status.
 type done struct{}
 
-func describeTable(table *api.Table) tableReply {
-	reply := tableReply{Name: table.Name, Key: table.Key, Shards: len(table.Ranges)}
-	for _, x := range namedIndexes(table) {
-		reply.Indexes = append(reply.Indexes, x.Name)
-	}
-	return reply
-}
-
-func (s server) createTable(ctx context.Context, t target, b tableBody) (tableReply, error) {
+func (s server) createTable(ctx context.Context, t target, b tableBody) (describe.Table, error) {
 	shards, err := shardCount(b.Shards)
 	if err != nil {
-		return tableReply{}, err
+		return describe.Table{}, err
 	}
 	create := &api.CreateTable{Name: t.table, Key: b.Key, Shards: shards}
 	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
-		return tableReply{}, err
+		return describe.Table{}, err
 	}
 	return s.getTable(ctx, t, b.common)
 }
@@ -71,12 +57,12 @@ func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) 
 	return done{}, nil
 }
 
-func (s server) getTable(ctx context.Context, t target, _ common) (tableReply, error) {
+func (s server) getTable(ctx context.Context, t target, _ common) (describe.Table, error) {
 	table, err := s.table(ctx, t)
 	if err != nil {
-		return tableReply{}, err
+		return describe.Table{}, err
 	}
-	return describeTable(table), nil
+	return describe.NewTable(table), nil
 }
 
 func (s server) listTables(ctx context.Context, _ target, _ common) (reply tablesReply, err error) {
@@ -86,7 +72,7 @@ func (s server) listTables(ctx context.Context, _ target, _ common) (reply table
 	}
 	for _, table := range view.Tables() {
 		if !table.Dropping {
-			reply.Tables = append(reply.Tables, describeTable(table))
+			reply.Tables = append(reply.Tables, describe.NewTable(table))
 		}
 	}
 	return reply, nil

@@ -36,9 +36,9 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster:",
 		devCommand(),
 	)
-	addGroup(root, "Use a cluster:")// status, table, index, get, put, query, ...
+	addGroup(root, "Use a cluster:") // status, table, index, get, put, query, ...
 
-	addGroup(root, "Measure and test:")// bench, chaos
+	addGroup(root, "Measure and test:") // bench, chaos
 
 	return root
 }

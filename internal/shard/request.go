@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -42,3 +44,18 @@ func (r *Request) Reply(reply *wire.Reply) {
 
 // Fail answers the request with an error.
 func (r *Request) Fail(err *api.Error) { r.Reply(&wire.Reply{Error: err}) }
+
+// Overloaded makes a refusal whose retry hint is jittered, so that those refused together do not return together.
+func Overloaded(rng *rand.Rand, format string, args ...any) *api.Error {
+	err := api.Errorf(api.Error_OVERLOADED, format+"; slow down and try again", args...)
+	err.RetryAfterMs = 50 + rng.Uint32N(100)
+	return err
+}
+
+// AsError returns the *api.Error that err is, or makes it an INVALID one.
+func AsError(err error) *api.Error {
+	if e, ok := errors.AsType[*api.Error](err); ok {
+		return e
+	}
+	return api.Errorf(api.Error_INVALID, "%v", err)
+}

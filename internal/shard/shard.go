@@ -70,8 +70,8 @@ type Env interface {
 	After(d time.Duration, f func())
 	// Call sends a request to a shard's leader, and follows it through
 	// failovers, so the request may arrive many times. Done is called exactly
-	// once, never from within Call, and with UNAVAILABLE after the timeout. A
-	// request belongs to the callee from then on, and a reply to the caller.
+	// once, never from within Call, and with UNAVAILABLE after the timeout.
+	// Neither side may change a request once it is sent.
 	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	// Tell sends a request once, and wants no reply.
 	Tell(to Address, req *wire.Request)

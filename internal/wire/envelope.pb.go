@@ -570,6 +570,8 @@ func (*Request_Catalog) isRequest_Op() {}
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *api.Error             `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The answer did not come from the leader.
+	Follower bool `protobuf:"varint,2,opt,name=follower,proto3" json:"follower,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -621,6 +623,13 @@ func (x *Reply) GetError() *api.Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Reply) GetFollower() bool {
+	if x != nil {
+		return x.Follower
+	}
+	return false
 }
 
 func (x *Reply) GetResult() isReply_Result {
@@ -812,9 +821,10 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalogB\x04\n" +
-	"\x02op\"\x8a\x04\n" +
+	"\x02op\"\xa6\x04\n" +
 	"\x05Reply\x12*\n" +
-	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x121\n" +
+	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
+	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +

@@ -210,12 +210,14 @@ func (x *RaftEntry) GetData() []byte {
 
 // Confirm is one round of a ReadIndex, or with `ack` its answer.
 type Confirm struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Round         uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	Ack           bool                   `protobuf:"varint,5,opt,name=ack,proto3" json:"ack,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Round uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Ack   bool                   `protobuf:"varint,5,opt,name=ack,proto3" json:"ack,omitempty"`
+	// In an answer: the term that the follower is in, if it is a later one.
+	Later         uint64 `protobuf:"varint,6,opt,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Confirm) GetAck() bool {
 		return x.Ack
 	}
 	return false
+}
+
+func (x *Confirm) GetLater() uint64 {
+	if x != nil {
+		return x.Later
+	}
+	return 0
 }
 
 // Group is a shard's membership as its own log has it.
@@ -489,7 +498,9 @@ type ReplicaMeta struct {
 	// The run of this node in which it was last known to have forgotten nothing.
 	WholeInRun uint64 `protobuf:"fixed64,4,opt,name=whole_in_run,json=wholeInRun,proto3" json:"whole_in_run,omitempty"`
 	// The catalog version that told this node of it.
-	BornVersion   uint64 `protobuf:"varint,5,opt,name=born_version,json=bornVersion,proto3" json:"born_version,omitempty"`
+	BornVersion uint64 `protobuf:"varint,5,opt,name=born_version,json=bornVersion,proto3" json:"born_version,omitempty"`
+	// The group that it starts from, if it is one of the shard's founders.
+	Founders      *Group `protobuf:"bytes,6,opt,name=founders,proto3" json:"founders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +570,66 @@ func (x *ReplicaMeta) GetBornVersion() uint64 {
 	return 0
 }
 
+func (x *ReplicaMeta) GetFounders() *Group {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
+// NodeMeta is stored in the Raft log too, so that no copy has one without the other.
+type NodeMeta struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeMeta) Reset() {
+	*x = NodeMeta{}
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeMeta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeMeta) ProtoMessage() {}
+
+func (x *NodeMeta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
+func (*NodeMeta) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NodeMeta) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *NodeMeta) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type GateQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    uint64                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -570,7 +641,7 @@ type GateQuery struct {
 
 func (x *GateQuery) Reset() {
 	*x = GateQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +653,7 @@ func (x *GateQuery) String() string {
 func (*GateQuery) ProtoMessage() {}
 
 func (x *GateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +666,7 @@ func (x *GateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateQuery.ProtoReflect.Descriptor instead.
 func (*GateQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GateQuery) GetTo() uint64 {
@@ -626,7 +697,7 @@ type GateAnswer struct {
 
 func (x *GateAnswer) Reset() {
 	*x = GateAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +709,7 @@ func (x *GateAnswer) String() string {
 func (*GateAnswer) ProtoMessage() {}
 
 func (x *GateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +722,7 @@ func (x *GateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateAnswer.ProtoReflect.Descriptor instead.
 func (*GateAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GateAnswer) GetFrom() uint64 {
@@ -712,7 +783,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +795,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +808,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetFrom() uint64 {
@@ -807,7 +878,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +890,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +903,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -871,14 +942,16 @@ type Beat struct {
 	WitnessedRun        uint64 `protobuf:"fixed64,5,opt,name=witnessed_run,json=witnessedRun,proto3" json:"witnessed_run,omitempty"`
 	WitnessedGeneration uint64 `protobuf:"varint,6,opt,name=witnessed_generation,json=witnessedGeneration,proto3" json:"witnessed_generation,omitempty"`
 	// The run of the receiver that the sender last heard.
-	HeardRun      uint64 `protobuf:"fixed64,7,opt,name=heard_run,json=heardRun,proto3" json:"heard_run,omitempty"`
+	HeardRun uint64 `protobuf:"fixed64,7,opt,name=heard_run,json=heardRun,proto3" json:"heard_run,omitempty"`
+	// The sender is about to stop, and wants no leadership.
+	Stopping      bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +963,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +976,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Beat) GetRun() uint64 {
@@ -955,6 +1028,13 @@ func (x *Beat) GetHeardRun() uint64 {
 	return 0
 }
 
+func (x *Beat) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
@@ -977,13 +1057,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"i\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x7f\n" +
 	"\aConfirm\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x10\n" +
-	"\x03ack\x18\x05 \x01(\bR\x03ack\"\xac\x01\n" +
+	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x14\n" +
+	"\x05later\x18\x06 \x01(\x04R\x05later\"\xac\x01\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
@@ -996,14 +1077,20 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xad\x01\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xe1\x01\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
 	"\x05space\x18\x03 \x01(\x04R\x05space\x12 \n" +
 	"\fwhole_in_run\x18\x04 \x01(\x06R\n" +
 	"wholeInRun\x12!\n" +
-	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\"-\n" +
+	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
+	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\"<\n" +
+	"\bNodeMeta\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"-\n" +
 	"\tGateQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"\xb0\x01\n" +
@@ -1028,7 +1115,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xdf\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xfb\x01\n" +
 	"\x04Beat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
@@ -1038,7 +1125,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12#\n" +
 	"\rwitnessed_run\x18\x05 \x01(\x06R\fwitnessedRun\x121\n" +
 	"\x14witnessed_generation\x18\x06 \x01(\x04R\x13witnessedGeneration\x12\x1b\n" +
-	"\theard_run\x18\a \x01(\x06R\bheardRunB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\theard_run\x18\a \x01(\x06R\bheardRun\x12\x1a\n" +
+	"\bstopping\x18\b \x01(\bR\bstoppingB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once
@@ -1052,7 +1140,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),   // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),     // 1: ledgerline.wire.RaftEntry
@@ -1061,27 +1149,29 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*GroupChange)(nil),   // 4: ledgerline.wire.GroupChange
 	(*Applied)(nil),       // 5: ledgerline.wire.Applied
 	(*ReplicaMeta)(nil),   // 6: ledgerline.wire.ReplicaMeta
-	(*GateQuery)(nil),     // 7: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),    // 8: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil), // 9: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 10: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),          // 11: ledgerline.wire.Beat
-	(*api.Member)(nil),    // 12: ledgerline.v1.Member
-	(api.Shard_Kind)(0),   // 13: ledgerline.v1.Shard.Kind
+	(*NodeMeta)(nil),      // 7: ledgerline.wire.NodeMeta
+	(*GateQuery)(nil),     // 8: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),    // 9: ledgerline.wire.GateAnswer
+	(*SnapshotChunk)(nil), // 10: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),   // 11: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),          // 12: ledgerline.wire.Beat
+	(*api.Member)(nil),    // 13: ledgerline.v1.Member
+	(api.Shard_Kind)(0),   // 14: ledgerline.v1.Shard.Kind
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	12, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	12, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	13, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	13, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	13, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	3,  // 4: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	13, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	3,  // 6: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	3,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	3,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1095,7 +1185,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,9 @@
+//go:build !failpoints
+
+package failpoint
+
+// Hit marks a step.
+func Hit(string) {}
+
+// Skip marks a step, and reports whether to leave it out.
+func Skip(string) bool { return false }

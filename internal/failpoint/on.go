@@ -1,0 +1,53 @@
+//go:build failpoints
+
+package failpoint
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+var armed struct {
+	sync.Mutex
+	readAt  time.Time
+	actions map[string][]string
+}
+
+var path = os.Getenv("LEDGERLINE_FAILPOINTS")
+
+// Hit marks a step.
+func Hit(name string) { Skip(name) }
+
+// Skip marks a step, and reports whether to leave it out.
+func Skip(name string) bool {
+	switch action := lookUp(name); {
+	case len(action) == 1 && action[0] == "exit":
+		_ = os.Remove(path)
+		fmt.Fprintln(os.Stderr, "exiting at failpoint", name)
+		os.Exit(137)
+	case len(action) == 2 && action[0] == "sleep":
+		d, _ := time.ParseDuration(action[1])
+		time.Sleep(d)
+	case len(action) == 1 && action[0] == "skip":
+		return true
+	}
+	return false
+}
+
+func lookUp(name string) []string {
+	armed.Lock()
+	defer armed.Unlock()
+	if path != "" && time.Since(armed.readAt) > 20*time.Millisecond {
+		text, _ := os.ReadFile(path) // No file means that nothing is armed.
+		armed.readAt, armed.actions = time.Now(), map[string][]string{}
+		for line := range strings.Lines(string(text)) {
+			if words := strings.Fields(line); len(words) > 1 {
+				armed.actions[words[0]] = words[1:]
+			}
+		}
+	}
+	return armed.actions[name]
+}

@@ -1,0 +1,297 @@
+// Package host runs all of one node's replicas over one log, one engine and one
+// link to each peer.
+//
+// It owns the node's lanes. Replicas are spread over the workers' lanes by
+// shard id. One more lane belongs to the node itself, for its beats and its
+// agent, so that a busy worker never makes the node seem dead.
+//
+// The host starts no goroutine outside Run, and reads the time only from its
+// Clock. A simulation calls Step instead of Run.
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/lane"
+	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Network carries frames to other nodes.
+type Network interface {
+	// Send copies the frame and never blocks. Frames to one node may be lost,
+	// or joined, but keep their order.
+	Send(to uint32, frame []byte)
+}
+
+// Config is what a host is made of.
+type Config struct {
+	Node uint32
+	// Run is random, and new at each start.
+	Run     uint64
+	View    *topology.View
+	Lanes   int
+	Logs    *raftlog.Store
+	Engine  kv.Engine
+	Open    shard.Opener
+	Agent   func(shard.AgentEnv) shard.Agent
+	Network Network
+	// Silence is how long a peer may be unheard before it counts as down.
+	Silence time.Duration
+	Log     *slog.Logger
+	// Fatal stops the node, and does not return.
+	Fatal func(error)
+
+	// A simulation sets these. Left out, they are the real clock, a random
+	// seed, and a goroutine for each piece of work.
+	Clock   lane.Clock
+	Seed    uint64
+	Offload func(work func())
+}
+
+// Host is safe for concurrent use.
+type Host struct {
+	cfg      Config
+	view     atomic.Pointer[topology.View]
+	keeper   *keeper
+	workers  []*worker
+	ports    []*port // the keeper's, then the workers'
+	offloads sync.WaitGroup
+
+	counters         replica.Counters
+	refused, dropped atomic.Uint64
+}
+
+// New opens the replicas that the logs hold, and creates those that the view adds.
+func New(cfg Config) (*Host, error) {
+	h := &Host{}
+	cfg.Silence = cmp.Or(cfg.Silence, liveness.DefaultSilence)
+	cfg.Seed = cmp.Or(cfg.Seed, rand.Uint64())
+	if cfg.Clock == nil {
+		cfg.Clock = realClock{time.Now()}
+	}
+	if cfg.Offload == nil {
+		cfg.Offload = h.offloads.Go
+	}
+	h.cfg = cfg
+	h.view.Store(cfg.View)
+
+	h.keeper = newKeeper(h)
+	for range max(cfg.Lanes, 1) {
+		h.workers = append(h.workers, newWorker(h))
+	}
+	if err := h.recover(); err != nil {
+		h.close()
+		return nil, err
+	}
+	h.keeper.lane.Post(h.keeper.start)
+	return h, nil
+}
+
+func (h *Host) recover() error {
+	used := map[uint64]bool{}
+	for _, log := range h.cfg.Logs.Logs() {
+		if log.ID() == nodeLog {
+			h.keeper.recover(log)
+			continue
+		}
+		meta := &wire.ReplicaMeta{}
+		wire.MustDecode(meta, log.Meta())
+		used[meta.Space] = true
+		if err := h.workerOf(meta.Shard).replicas.Recover(log, meta); err != nil {
+			return err
+		}
+	}
+	for _, space := range h.cfg.Engine.Spaces() {
+		if !used[space] {
+			h.cfg.Engine.Drop(space)
+		}
+	}
+	return nil
+}
+
+// Run works until the context ends or the log fails.
+func (h *Host) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var lanes sync.WaitGroup
+	for _, p := range h.ports {
+		lanes.Go(func() { p.lane.Run(ctx) })
+	}
+	err := h.cfg.Logs.Run(ctx)
+	cancel()
+	lanes.Wait()
+	h.offloads.Wait()
+	h.close()
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (h *Host) close() {
+	for _, w := range h.workers {
+		w.replicas.Close()
+	}
+}
+
+// Step gives each lane one turn. It reports whether any had work, and when the
+// next timer is due. The caller syncs the logs.
+func (h *Host) Step() (worked bool, next time.Duration) {
+	for _, p := range h.ports {
+		worked = p.lane.Turn() || worked
+	}
+	next = h.keeper.lane.NextTimer()
+	for _, w := range h.workers {
+		next = min(next, w.lane.NextTimer())
+	}
+	return worked, next
+}
+
+// Receive takes a frame from a peer, and keeps it.
+func (h *Host) Receive(from uint32, data []byte) error {
+	var frame wire.Frame
+	if err := frame.UnmarshalVTUnsafe(data); err != nil {
+		return fmt.Errorf("frame from node %d: %w", from, err)
+	}
+	h.distribute(from, frame.Envelopes)
+	return nil
+}
+
+// distribute posts envelopes to their lanes, one post for each lane.
+func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
+	for _, p := range h.ports {
+		mine := func(e *wire.Envelope) bool { return h.portOf(e.ToShard) == p }
+		if !slices.ContainsFunc(envelopes, mine) {
+			continue
+		}
+		if p.lane.Backlog() > maxBacklog {
+			h.dropped.Add(1)
+			continue
+		}
+		p.lane.Post(func() {
+			for _, e := range envelopes {
+				if mine(e) {
+					p.receive(from, e)
+				}
+			}
+		})
+	}
+}
+
+// Submit gives a client's request to this node's replica of a shard. Respond is
+// called once, and must not block.
+func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
+	w := h.workerOf(id)
+	if err := w.admit(req); err != nil {
+		h.refused.Add(1)
+		respond(&wire.Reply{Error: err})
+		return
+	}
+	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), respond)
+	w.lane.Post(func() {
+		w.lane.Foreground()
+		w.replicas.Serve(id, r)
+	})
+}
+
+// Call sends a request to a shard's leader, wherever it is. Done must not block.
+func (h *Host) Call(id uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	h.keeper.lane.Post(func() { h.keeper.Call(id, req, timeout, done) })
+}
+
+// Disconnected says that the link to a node broke, or could not be made.
+func (h *Host) Disconnected(node uint32) {
+	h.keeper.lane.Post(func() { h.keeper.monitor.Disconnected(node, h.cfg.Clock.Now()) })
+}
+
+// GiveUp says that a node's store will never answer, so no replica need wait for it.
+func (h *Host) GiveUp(node uint32) {
+	h.keeper.lane.Post(func() { h.keeper.monitor.GiveUp(node, h.cfg.Clock.Now()) })
+}
+
+// HandOver returns once this node leads no shard, or the context ends.
+func (h *Host) HandOver(ctx context.Context) {
+	h.keeper.lane.Post(func() { h.keeper.monitor.Stop(h.cfg.Clock.Now()) })
+	for _, w := range h.workers {
+		w.lane.Post(w.replicas.Stop)
+	}
+	for leads := true; leads && ctx.Err() == nil; {
+		time.Sleep(reportInterval)
+		reports, _ := h.Reports()
+		leads = slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Term != 0 && r.HealthyReplicas > 1 })
+	}
+}
+
+// View returns the node's copy of the catalog.
+func (h *Host) View() *topology.View { return h.view.Load() }
+
+// Reports returns what the replicas last reported, by shard, and how many replicas there are.
+func (h *Host) Reports() (reports []*wire.Report, replicas int) {
+	for _, w := range h.workers {
+		if s := w.status.Load(); s != nil {
+			reports, replicas = append(reports, s.reports...), replicas+s.replicas
+		}
+	}
+	slices.SortFunc(reports, func(a, b *wire.Report) int { return cmp.Compare(a.Shard, b.Shard) })
+	return reports, replicas
+}
+
+// Stats counts what the host has done since it started.
+type Stats struct {
+	Elections, Entries, Commands, Confirms uint64
+	SnapshotsSent, SnapshotsInstalled      uint64
+	// Refused counts clients' requests, and Dropped peers' frames, that met a full lane.
+	Refused, Dropped uint64
+	// LaneDelay is how long work now waits for the busiest lane.
+	LaneDelay time.Duration
+}
+
+// Stats returns the counts so far.
+func (h *Host) Stats() Stats {
+	c := &h.counters
+	stats := Stats{
+		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Confirms: c.Confirms.Load(),
+		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
+		Refused: h.refused.Load(), Dropped: h.dropped.Load(),
+	}
+	for _, w := range h.workers {
+		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())
+	}
+	return stats
+}
+
+// workerOf hashes the id, since placement deals out consecutive ids in rounds.
+func (h *Host) workerOf(id uint32) *worker {
+	return h.workers[uint64(id*0x9E3779B1)*uint64(len(h.workers))>>32]
+}
+
+func (h *Host) portOf(id uint32) *port {
+	if id == 0 {
+		return h.keeper.port
+	}
+	return h.workerOf(id).port
+}
+
+func (h *Host) deadline(req *wire.Request) time.Duration {
+	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
+	return h.cfg.Clock.Now() + min(timeout, maxTimeout)
+}
+
+type realClock struct{ start time.Time }
+
+func (c realClock) Now() time.Duration { return time.Since(c.start) }
+func (realClock) Wall() time.Time      { return time.Now().Round(0) }

@@ -1,0 +1,180 @@
+package host
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// nodeLog holds no entries, only a wire.NodeMeta.
+const nodeLog = 0
+
+// keeper is the node's own lane. It runs the agent and the liveness monitor,
+// tells the workers what those learn, and keeps the log within its size.
+type keeper struct {
+	*port
+	agent      shard.Agent
+	monitor    *liveness.Monitor
+	logs       *raftlog.Writer
+	log        *raftlog.Log
+	compacting bool
+}
+
+func newKeeper(h *Host) *keeper {
+	return &keeper{port: newPort(h, func() {}), logs: h.cfg.Logs.NewWriter()}
+}
+
+func (k *keeper) recover(log *raftlog.Log) {
+	k.logs.Adopt(log)
+	k.log = log
+}
+
+func (k *keeper) start() {
+	cfg := &k.host.cfg
+	if k.log == nil {
+		k.log = k.logs.Create(nodeLog)
+	}
+	found := &wire.NodeMeta{}
+	wire.MustDecode(found, k.log.Meta())
+	k.monitor = liveness.New(events{k}, cfg.Run, found, cfg.Silence, k.Now())
+	k.SetView(cfg.View)
+	k.agent = cfg.Agent(k)
+	k.serve = func(_ uint32, req *shard.Request) { k.agent.Serve(req) }
+	k.other = func(from uint32, e *wire.Envelope) {
+		if beat := e.GetBeat(); beat != nil {
+			k.monitor.Heard(from, beat, k.Now())
+		}
+	}
+	k.lane.Every(shard.TickInterval, func() {
+		k.monitor.Tick(k.Now())
+		k.router.Tick()
+		k.agent.Tick()
+		k.compact()
+	})
+}
+
+// compact drops the log's oldest segments. An entry may go only when the state
+// that it led to is durable: save, flush the engine, move what is still needed
+// out of the segments, sync that, and only then delete them.
+func (k *keeper) compact() {
+	cfg := &k.host.cfg
+	segment, excess := cfg.Logs.Excess()
+	if !excess || k.compacting {
+		return
+	}
+	k.compacting = true
+	evacuate := make([]func(uint64), len(k.host.workers))
+	drop := func() {
+		k.Offload(func() {
+			if err := cfg.Logs.DropThrough(segment); err != nil {
+				cfg.Fatal(err)
+			}
+		}, func() { k.compacting = false })
+	}
+	move := func() {
+		k.onWorkers(func(i int, w *worker, done func()) {
+			evacuate[i](segment)
+			w.replicas.AfterSync(done)
+		}, func() {
+			k.log.Evacuate(segment, 0)
+			k.sync(drop)
+		})
+	}
+	k.onWorkers(func(i int, w *worker, done func()) {
+		evacuate[i] = w.replicas.Save()
+		done()
+	}, func() { k.Offload(cfg.Engine.Flush, move) })
+}
+
+// onWorkers runs step on every worker's lane, and then next on this one.
+func (k *keeper) onWorkers(step func(i int, w *worker, done func()), next func()) {
+	left := len(k.host.workers)
+	done := func() {
+		k.lane.Post(func() {
+			if left--; left == 0 {
+				next()
+			}
+		})
+	}
+	for i, w := range k.host.workers {
+		w.lane.Post(func() { step(i, w, done) })
+	}
+}
+
+func (k *keeper) sync(done func()) { k.logs.Submit(func() { k.lane.Post(done) }) }
+
+// The keeper is the agent's shard.AgentEnv.
+
+func (k *keeper) Now() time.Duration              { return k.lane.Now() }
+func (k *keeper) Wall() time.Time                 { return k.lane.Wall() }
+func (k *keeper) Rand() *rand.Rand                { return k.lane.Rand() }
+func (k *keeper) Log() *slog.Logger               { return k.host.cfg.Log }
+func (k *keeper) After(d time.Duration, f func()) { k.lane.After(d, f) }
+func (k *keeper) Offload(work, done func())       { k.lane.Offload(work, done) }
+func (k *keeper) Reports() ([]*wire.Report, int)  { return k.host.Reports() }
+
+func (k *keeper) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	k.router.Call(0, to, req, timeout, done)
+}
+
+func (k *keeper) Tell(to shard.Address, req *wire.Request) {
+	k.Send(to.Node, &wire.Envelope{ToShard: to.Shard, Body: &wire.Envelope_Request{Request: req}})
+}
+
+func (k *keeper) SetView(view *topology.View) {
+	self := k.host.cfg.Node
+	var partners []uint32
+	for _, s := range view.Shards() {
+		if slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == self }) {
+			for _, m := range s.Members {
+				if m.Node != self {
+					partners = append(partners, m.Node)
+				}
+			}
+		}
+	}
+	slices.Sort(partners)
+	k.monitor.Watch(slices.Compact(partners), k.Now())
+
+	k.view = view
+	for _, w := range k.host.workers {
+		w.lane.Post(func() { w.setView(view) })
+	}
+	k.host.view.Store(view)
+}
+
+// events carries out what the liveness monitor decides.
+type events struct{ *keeper }
+
+func (e events) Send(node uint32, beat *wire.Beat) {
+	e.keeper.Send(node, &wire.Envelope{Body: &wire.Envelope_Beat{Beat: beat}})
+}
+
+func (e events) Changed(node uint32, peer liveness.Peer) {
+	if e.setPeer(node, peer) {
+		e.Log().Info("a peer is down", "node", node)
+	}
+	for _, w := range e.host.workers {
+		w.lane.Post(func() { w.peerChanged(node, peer) })
+	}
+}
+
+func (e events) Vouched(run uint64) {
+	e.Log().Info("a witness vouches for this disk")
+	for _, w := range e.host.workers {
+		w.lane.Post(func() { w.replicas.Vouched(run) })
+	}
+}
+
+func (e events) Save(meta *wire.NodeMeta, done func()) {
+	e.log.SetMeta(wire.Encode(meta))
+	e.sync(done)
+}

@@ -1,0 +1,82 @@
+package host
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	reportInterval = 2 * shard.TickInterval
+
+	// A lane that falls behind refuses writes first, and lookups much later.
+	// Work from peers was admitted elsewhere, and is never refused.
+	shedWritesAfter  = 15 * time.Millisecond
+	shedLookupsAfter = 100 * time.Millisecond
+	// A short queue is never refused, however slow the lane has just been.
+	shedBacklog   = 32
+	maxLogBacklog = 64 << 20
+)
+
+// worker is a lane that runs replicas.
+type worker struct {
+	*port
+	replicas *replica.Set
+	status   atomic.Pointer[status]
+}
+
+type status struct {
+	reports  []*wire.Report
+	replicas int
+}
+
+func newWorker(h *Host) *worker {
+	w := &worker{}
+	w.port = newPort(h, func() { w.replicas.Flush() })
+	w.replicas = replica.NewSet(replica.Site{
+		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, Lane: w.lane, Router: w.router,
+		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open,
+		Log: h.cfg.Log, Counters: &h.counters, Fatal: h.cfg.Fatal,
+	})
+	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
+	w.lane.Every(shard.TickInterval, func() {
+		w.router.Tick()
+		w.replicas.Tick()
+	})
+	w.lane.Every(reportInterval, func() {
+		reports, replicas := w.replicas.Reports()
+		w.status.Store(&status{reports, replicas})
+	})
+	return w
+}
+
+func (w *worker) setView(view *topology.View) {
+	w.view = view
+	w.replicas.Match(func(id uint32) bool { return w.host.workerOf(id) == w })
+}
+
+func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
+	if w.setPeer(node, peer) {
+		w.replicas.PeerDown(node)
+	}
+}
+
+// admit decides whether to take a client's request. It runs off the lane.
+func (w *worker) admit(req *wire.Request) *api.Error {
+	write, limit := req.GetWrite() != nil, shedLookupsAfter
+	if write {
+		limit = shedWritesAfter
+	}
+	backlog := w.lane.Backlog()
+	if backlog > maxBacklog/2 || backlog > shedBacklog && w.lane.Delay() > limit || write && w.host.cfg.Logs.Backlog() > maxLogBacklog {
+		return shard.Overloaded(rand.New(rand.NewPCG(uint64(w.lane.Now()), 0)), "node %d is overloaded", w.host.cfg.Node)
+	}
+	return nil
+}

@@ -1,0 +1,213 @@
+// Package liveness judges which nodes are alive, and whether this node's disk
+// is the one that its last run left.
+//
+// Liveness is judged per node, not per shard, and only between nodes that share
+// a shard. It decides when to hold elections, never whether an answer is right.
+//
+// The same beats carry a disk generation, which makes each peer a witness: see
+// witness.go.
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// Interval is the time between beats.
+	Interval = 100 * time.Millisecond
+	// DefaultSilence forgives two lost beats, or one retransmission by TCP.
+	DefaultSilence = 350 * time.Millisecond
+	// A peer that shares no shard with this node is beaten for this long after it asked.
+	wantedFor = 3 * time.Second
+)
+
+// Peer is what is known of a node. The zero Peer is one that is not watched,
+// and is presumed alive.
+type Peer struct {
+	Watched bool
+	// Down means silent, disconnected, or deaf to this node.
+	Down bool
+	// Gone means that its store will never answer again.
+	Gone     bool
+	Stopping bool
+	// Since is when it last came up.
+	Since time.Duration
+}
+
+// Events is where a Monitor's conclusions go.
+type Events interface {
+	Send(node uint32, beat *wire.Beat)
+	Changed(node uint32, peer Peer)
+	// Vouched says, once, that the disk is as the given run left it.
+	Vouched(previousRun uint64)
+	// Save stores the node's state, and calls done once it is synced.
+	Save(meta *wire.NodeMeta, done func())
+}
+
+// Monitor sends and hears one node's beats.
+type Monitor struct {
+	events   Events
+	run      uint64
+	silence  time.Duration
+	peers    []*watched // by node
+	lastTick time.Duration
+	lastBeat time.Duration
+	stopping bool
+	disk     disk
+}
+
+type watched struct {
+	Peer
+	node        uint32
+	sharesShard bool
+	wantedUntil time.Duration
+	heardAt     time.Duration
+	deafSince   time.Duration // 0 while it says that it hears this node
+	run         uint64
+	testimony
+}
+
+// New makes the monitor of a run that found the given state on its disk.
+func New(events Events, run uint64, found *wire.NodeMeta, silence, now time.Duration) *Monitor {
+	return &Monitor{
+		events: events, run: run, silence: silence, lastTick: now, lastBeat: now - Interval,
+		disk: disk{found: found, synced: found.Generation, announced: true},
+	}
+}
+
+// Watch sets the nodes that share a shard with this one. They must be sorted.
+func (m *Monitor) Watch(nodes []uint32, now time.Duration) {
+	for _, node := range nodes {
+		m.peer(node, now)
+	}
+	for _, p := range m.peers {
+		_, p.sharesShard = slices.BinarySearch(nodes, p.node)
+	}
+}
+
+// Tick must be called twice in each Interval.
+func (m *Monitor) Tick(now time.Duration) {
+	if gap := now - m.lastTick; gap > 2*Interval {
+		m.paused(gap, now)
+	}
+	m.lastTick = now
+	m.peers = slices.DeleteFunc(m.peers, func(p *watched) bool {
+		unwanted := !p.sharesShard && now > p.wantedUntil && !p.Gone
+		if unwanted {
+			m.events.Changed(p.node, Peer{})
+		}
+		return unwanted
+	})
+	for _, p := range m.peers {
+		if now-p.heardAt > m.silence {
+			m.setDown(p, true, now)
+		}
+	}
+	if now-m.lastBeat >= Interval*3/4 {
+		m.beatAll(now)
+	} else {
+		m.raiseGeneration(now)
+	}
+	m.weighTestimony(now)
+}
+
+// Heard takes a peer's beat.
+func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
+	p := m.peer(node, now)
+	restarted := beat.Run != p.run
+	if restarted && p.run != 0 {
+		m.setDown(p, true, now) // Whatever it led, it no longer does.
+	}
+	p.run, p.heardAt = beat.Run, now
+	if beat.Wanted {
+		p.wantedUntil = now + wantedFor
+	}
+	if beat.Hearing || restarted {
+		p.deafSince = 0
+	} else if p.deafSince == 0 {
+		p.deafSince = now
+	}
+	if p.Gone || p.Stopping != beat.Stopping {
+		p.Gone, p.Stopping = false, beat.Stopping
+		m.events.Changed(node, p.Peer)
+	}
+	m.witness(p, beat, now)
+	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
+	if restarted {
+		m.beat(p, now)
+	}
+}
+
+// Disconnected marks a node as down until its next beat.
+func (m *Monitor) Disconnected(node uint32, now time.Duration) {
+	if i, ok := m.find(node); ok {
+		m.setDown(m.peers[i], true, now)
+	}
+}
+
+// GiveUp marks a node's store as gone, unless it is heard from again.
+func (m *Monitor) GiveUp(node uint32, now time.Duration) {
+	if p := m.peer(node, now); !p.Gone {
+		p.Gone, p.Down = true, true
+		m.events.Changed(node, p.Peer)
+	}
+}
+
+// Stop tells the peers to hand this node no leadership.
+func (m *Monitor) Stop(now time.Duration) {
+	m.stopping = true
+	m.beatAll(now)
+}
+
+// paused forgives the silence that this node was not awake to break.
+func (m *Monitor) paused(gap, now time.Duration) {
+	for _, p := range m.peers {
+		p.heardAt = min(p.heardAt+gap, now)
+	}
+	if gap > breakAfter {
+		m.broken(now)
+	}
+}
+
+func (m *Monitor) beatAll(now time.Duration) {
+	m.lastBeat = now
+	if m.disk.stuck(now) {
+		return // Others lead better than a node that cannot sync.
+	}
+	for _, p := range m.peers {
+		m.beat(p, now)
+	}
+	m.disk.announced = true
+}
+
+func (m *Monitor) beat(p *watched, now time.Duration) {
+	m.events.Send(p.node, &wire.Beat{
+		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping,
+		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
+		WitnessedRun: p.previous.run, WitnessedGeneration: p.previous.generation,
+	})
+}
+
+func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
+	if p.Down != down {
+		p.Down, p.Since = down, now
+		m.events.Changed(p.node, p.Peer)
+	}
+}
+
+func (m *Monitor) find(node uint32) (int, bool) {
+	return slices.BinarySearchFunc(m.peers, node, func(p *watched, node uint32) int { return int(p.node) - int(node) })
+}
+
+func (m *Monitor) peer(node uint32, now time.Duration) *watched {
+	i, ok := m.find(node)
+	if !ok {
+		p := &watched{Peer: Peer{Watched: true, Since: now}, node: node, heardAt: now}
+		m.peers = slices.Insert(m.peers, i, p)
+		m.events.Changed(node, p.Peer)
+	}
+	return m.peers[i]
+}

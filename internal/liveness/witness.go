@@ -1,0 +1,100 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// An old copy of a disk looks valid, so only others can tell it from the real
+// one. The first choice is to ask a shard's other voters (see package replica).
+// When one of them is away, a witness stands in:
+//
+//   - A node raises its generation once in each Interval: it syncs the new
+//     number, then announces it, and only then raises it again.
+//   - A peer remembers the last generation that it heard of each run. It forgets
+//     if it is itself paused or restarted, since it may then have missed some.
+//   - After a start, the disk is vouched for if some peer heard the disk's run up
+//     to the disk's generation, or the one before, and no peer heard further.
+//
+// The window that this leaves: a copy made in the last two Intervals in which
+// any reachable witness heard the node. It does harm only if the shard's other
+// up-to-date replica is away at the same time.
+
+const (
+	// A pause this long is a break in a witness's run.
+	breakAfter = 500 * time.Millisecond
+	// Objections are awaited for this long after the first witness has vouched.
+	objectionWait = 5 * Interval
+	// A node whose sync takes this long stops beating.
+	stuckAfter = 3 * time.Second
+)
+
+// disk is this node's own side.
+type disk struct {
+	found     *wire.NodeMeta
+	synced    uint64
+	announced bool
+	raising   bool
+	raisedAt  time.Duration
+
+	vouchedAt time.Duration // 0 until a witness has vouched
+	decided   bool
+	// Beats that were queued during a break prove nothing about their sender's present.
+	trustFrom time.Duration
+}
+
+func (d *disk) stuck(now time.Duration) bool { return d.raising && now-d.raisedAt > stuckAfter }
+
+// testimony is what this node can say of a peer.
+type testimony struct{ current, previous sighting }
+
+type sighting struct{ run, generation uint64 }
+
+func (m *Monitor) raiseGeneration(now time.Duration) {
+	d := &m.disk
+	if d.raising || !d.announced {
+		return
+	}
+	d.raising, d.raisedAt = true, now
+	m.events.Save(&wire.NodeMeta{Run: m.run, Generation: d.synced + 1}, func() {
+		d.synced++
+		d.raising, d.announced = false, false
+	})
+}
+
+func (m *Monitor) broken(now time.Duration) {
+	m.disk.trustFrom = now + breakAfter
+	for _, p := range m.peers {
+		p.testimony = testimony{}
+	}
+}
+
+func (m *Monitor) witness(p *watched, beat *wire.Beat, now time.Duration) {
+	d := &m.disk
+	if now >= d.trustFrom && now-m.lastTick <= breakAfter {
+		if beat.Run != p.current.run {
+			p.previous, p.current = p.current, sighting{run: beat.Run}
+		}
+		p.current.generation = max(p.current.generation, beat.Generation)
+	}
+	if d.decided || beat.HeardRun != m.run || beat.WitnessedRun == 0 {
+		return
+	}
+	switch heard := beat.WitnessedGeneration; {
+	case heard > d.found.Generation:
+		d.decided = true // The disk is old.
+	case beat.WitnessedRun != d.found.Run:
+		// This witness missed the disk's run, or the disk missed the witness's.
+		d.decided = heard == d.found.Generation
+	case d.found.Generation-heard <= 1 && d.vouchedAt == 0:
+		d.vouchedAt = now
+	}
+}
+
+func (m *Monitor) weighTestimony(now time.Duration) {
+	if d := &m.disk; !d.decided && d.vouchedAt != 0 && now-d.vouchedAt >= objectionWait {
+		d.decided = true
+		m.events.Vouched(d.found.Run)
+	}
+}

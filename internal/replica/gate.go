@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The restart rule. A replica cannot tell an old copy of its disk from the real
+// one, so after every start it assumes that it has forgotten votes and entries.
+//
+//  1. Shut. It takes no part in Raft, and asks every other voter for its term
+//     and last entry. Whatever it once voted for or acknowledged, one of them has.
+//  2. Ajar. With all the answers it adopts the highest term, as if it had voted
+//     in it. It now takes entries, but never campaigns, answers no client, and
+//     votes only for a log that reaches the floor: the latest entry reported.
+//  3. Whole. Its own log has reached the floor, and the gate is gone.
+//
+// If a voter is away, a witness can vouch for the disk instead (package
+// liveness). Failing both, the shard waits, and reports for whom.
+// model/restart.pml checks this rule.
+
+const gateAskInterval = 200 * time.Millisecond
+
+type gate struct {
+	ajar bool
+	// By replica. Each answer given since this start is enough by itself, so the
+	// lowest is kept: a reported entry that was not yet synced can vanish.
+	answers map[uint64]*wire.GateAnswer
+	// The newest group heard of.
+	group *wire.Group
+	askAt time.Duration
+}
+
+// position is a place in a Raft log.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+func reported(a *wire.GateAnswer) position { return position{a.LastTerm, a.LastIndex} }
+
+func (g *gate) shut() bool { return g != nil && !g.ajar }
+
+func (g *gate) floor() (floor position) {
+	for _, a := range g.answers {
+		if floor.before(reported(a)) {
+			floor = reported(a)
+		}
+	}
+	return floor
+}
+
+// gateVoters returns the other voters of the newest group known.
+func (r *replica) gateVoters() []*api.Member {
+	group := r.applied.Group
+	if r.gate.group.GetIndex() > group.Index {
+		group = r.gate.group
+	}
+	voters := group.Voters
+	if len(voters) == 0 {
+		voters = r.set.View().Shard(r.shard).GetMembers()
+	}
+	return r.others(voters)
+}
+
+func (r *replica) others(members []*api.Member) []*api.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return m.Replica == r.id })
+}
+
+// waitingFor returns the nodes whose answers are missing. A store that is gone
+// holds nothing that could still be learned.
+func (r *replica) waitingFor() (nodes []uint32) {
+	for _, v := range r.gateVoters() {
+		if r.gate.answers[v.Replica] == nil && !r.gone(v.Node) {
+			nodes = append(nodes, v.Node)
+		}
+	}
+	return nodes
+}
+
+func (r *replica) gone(node uint32) bool {
+	return r.set.Peer(node).Gone || r.set.View().Node(node).GetState() == api.Node_REPLACED
+}
+
+func (r *replica) tickGate(now time.Duration) {
+	if now >= r.gate.askAt {
+		r.gate.askAt = now + gateAskInterval
+		// The catalog's members too: this disk's voters may all have moved on.
+		asked := r.gateVoters()
+		for _, m := range r.others(r.set.View().Shard(r.shard).GetMembers()) {
+			if memberOf(asked, m.Replica) == nil {
+				asked = append(asked, m)
+			}
+		}
+		for _, m := range asked {
+			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: &wire.GateQuery{To: m.Replica, Run: r.set.Run}}})
+		}
+	}
+	r.tryGate()
+}
+
+func (r *replica) answerGate(from uint32, q *wire.GateQuery) {
+	if q.To != r.id {
+		return
+	}
+	r.flush() // The log must hold all that Raft does.
+	status := r.raft.BasicStatus()
+	// The group must be as new as any that this replica knows to be committed.
+	if r.groupChangeBetween(r.applied.Index, status.GetCommit()) {
+		return
+	}
+	last := r.lastEntry()
+	r.send(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: &wire.GateAnswer{
+		From: r.id, Run: q.Run, Term: status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Group: r.applied.Group,
+	}}})
+}
+
+func (r *replica) gateAnswered(a *wire.GateAnswer) {
+	g := r.gate
+	if g == nil || a.Run != r.set.Run {
+		return
+	}
+	if a.Group.GetIndex() > g.group.GetIndex() {
+		g.group = a.Group.CloneVT()
+	}
+	old := g.answers[a.From]
+	if old == nil && !g.ajar || old != nil && reported(a).before(reported(old)) {
+		g.answers[a.From] = a.CloneVT()
+	}
+	r.tryGate()
+}
+
+func (r *replica) tryGate() {
+	g := r.gate
+	if !g.ajar {
+		status := r.raft.BasicStatus()
+		if len(r.waitingFor()) > 0 || r.applied.Index < status.GetCommit() {
+			return
+		}
+		term, vote := status.GetTerm(), status.GetVote()
+		for _, a := range g.answers {
+			if a.Term > term {
+				term, vote = a.Term, 0
+			}
+		}
+		if vote == 0 {
+			vote = r.id
+		}
+		r.log.SetHardState(term, vote, status.GetCommit())
+		r.awaitSync()
+		g.ajar = true
+		r.startRaft()
+	}
+	r.checkFloor()
+}
+
+func (r *replica) checkFloor() {
+	if g := r.gate; g != nil && g.ajar && !r.lastEntry().before(g.floor()) {
+		r.becomeWhole()
+	}
+}
+
+// becomeWhole logs that the gate is passed, after the entries that passed it.
+func (r *replica) becomeWhole() {
+	r.gate = nil
+	r.meta.WholeInRun = r.set.Run
+	r.log.SetMeta(wire.Encode(r.meta))
+}
+
+// checkMatch guards against a leader that remembers an acknowledgement which
+// this replica has forgotten. Raft would commit entries that are not there, and
+// the leader never lowers its count. Only a new term resets it, so force one.
+func (r *replica) checkMatch(heartbeat *wire.RaftMessage) {
+	if heartbeat.Index <= r.applied.Index {
+		return
+	}
+	term, err := r.log.Term(heartbeat.Index)
+	if err == nil && term == heartbeat.LogTerm {
+		return
+	}
+	heartbeat.Commit = 0
+	lost := err != nil || heartbeat.LogTerm != 0 // The leader may no longer know the entry's term.
+	if lost && heartbeat.Term >= r.raft.BasicStatus().GetTerm() {
+		r.logger.Warn("this disk lacks entries that it once acknowledged; catching up")
+		r.enterTerm(heartbeat.Term + 1)
+	}
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The catalog says where a shard's replicas should be, and the shard's leader
+// gets them there one step at a time: add a learner, promote it once it has
+// caught up, then remove the voter that is leaving. Each step logs the version
+// of the plan that it followed, so a later leader with an older copy of the
+// catalog cannot bring a removed replica back.
+
+const (
+	// A replica is caught up if it is within so many entries of the leader.
+	caughtUpEntries = 32
+	// A node gets leadership back once it has been up for this long.
+	settleTime = 2 * time.Second
+)
+
+func confState(g *wire.Group) *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, m := range g.GetVoters() {
+		state.Voters = append(state.Voters, m.Replica)
+	}
+	for _, m := range g.GetLearners() {
+		state.Learners = append(state.Learners, m.Replica)
+	}
+	return state
+}
+
+func (r *replica) applyGroupChange(e *raftpb.Entry) {
+	cc, change := &raftpb.ConfChange{}, &wire.GroupChange{}
+	if err := proto.Unmarshal(e.Data, cc); err != nil {
+		panic(err)
+	}
+	wire.MustDecode(change, cc.Context)
+	without := func(members []*api.Member) []*api.Member {
+		return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return m.Replica == change.Member.Replica })
+	}
+	old := r.applied.Group
+	group := &wire.Group{Voters: without(old.Voters), Learners: without(old.Learners), Index: e.GetIndex(), PlacementVersion: change.PlacementVersion}
+	switch cc.GetType() {
+	case raftpb.ConfChangeAddNode:
+		group.Voters = append(group.Voters, change.Member)
+	case raftpb.ConfChangeAddLearnerNode:
+		group.Learners = append(group.Learners, change.Member)
+	}
+	r.applied.Group = group
+	r.raft.ApplyConfChange(cc)
+	r.probing = true
+	if r.term != nil {
+		r.term.changing = false
+	}
+}
+
+// groupChangeBetween reports whether an entry in (after, through] changes the group.
+func (r *replica) groupChangeBetween(after, through uint64) bool {
+	if through <= after {
+		return false
+	}
+	if through-after > caughtUpEntries*32 {
+		return true // Too many to look through; they will soon be applied.
+	}
+	entries, err := r.log.Entries(after+1, through+1, math.MaxUint64)
+	return err != nil || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange })
+}
+
+// move takes the next step towards what the catalog wants, if there is one.
+func (t *term) move(now time.Duration) {
+	r := t.r
+	plan, group := t.View().Shard(r.shard), r.applied.Group
+	if r.set.stopping {
+		t.handOver(now, t.successor(plan))
+	}
+	if plan == nil || plan.Version < group.PlacementVersion || t.changing || r.raft.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	for _, m := range plan.Members {
+		voter, learner := memberOf(group.Voters, m.Replica) != nil, memberOf(group.Learners, m.Replica) != nil
+		switch {
+		case !m.Leaving && !voter && !learner:
+			t.change(raftpb.ConfChangeAddLearnerNode, m, plan)
+		case !m.Leaving && learner && t.caughtUp(m.Replica):
+			t.change(raftpb.ConfChangeAddNode, m, plan)
+		case !m.Leaving, voter && !t.canSpare(m, plan):
+			continue
+		case m.Replica == r.id:
+			t.handOver(now, t.successor(plan))
+			continue
+		case voter || learner || group.PlacementVersion < plan.Version:
+			// Removing one that was never added fences it for good.
+			t.change(raftpb.ConfChangeRemoveNode, m, plan)
+		default:
+			continue
+		}
+		return
+	}
+	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && now-r.set.Peer(next.Node).Since >= settleTime {
+		t.handOver(now, next)
+	}
+}
+
+func (t *term) change(kind raftpb.ConfChangeType, m *api.Member, plan *api.Shard) {
+	context := wire.Encode(&wire.GroupChange{Member: m, PlacementVersion: plan.Version})
+	t.changing = t.r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &m.Replica, Context: context}) == nil
+	t.r.touch()
+}
+
+func (t *term) caughtUp(id uint64) bool {
+	f := t.follower(id)
+	return id == t.r.id || t.alive(id) && f.State == tracker.StateReplicate && f.Match > 0 && f.Match+caughtUpEntries >= t.r.applied.Index
+}
+
+// canSpare reports whether enough voters, and a healthy majority of them, would be left without m.
+func (t *term) canSpare(m *api.Member, plan *api.Shard) bool {
+	staying, left, healthy := 0, 0, 0
+	for _, p := range plan.Members {
+		if !p.Leaving {
+			staying++
+		}
+	}
+	for _, v := range t.r.applied.Group.Voters {
+		if v.Replica != m.Replica {
+			left++
+			if t.caughtUp(v.Replica) {
+				healthy++
+			}
+		}
+	}
+	return left >= max(staying, min(3, len(plan.Founders))) && healthy > left/2
+}
+
+// successor returns the voter best fit to lead in this one's place, or nil.
+func (t *term) successor(plan *api.Shard) (best *api.Member) {
+	voters := t.r.applied.Group.Voters
+	for i := range voters {
+		v := voters[(i+int(t.r.shard))%len(voters)]
+		fit := v.Replica != t.r.id && t.caughtUp(v.Replica) && !t.r.set.Peer(v.Node).Stopping && !memberOf(plan.GetMembers(), v.Replica).GetLeaving()
+		if fit && (best == nil || v.Node == plan.GetPreferredLeader()) {
+			best = v
+		}
+	}
+	return best
+}
+
+func (t *term) handOver(now time.Duration, to *api.Member) {
+	if to != nil && now >= t.handOverAt {
+		// Writes wait while it is under way, so a failing one is not repeated at once.
+		t.handOverAt = now + t.r.set.Lane.Jitter(settleTime)
+		t.r.raft.TransferLeader(to.Replica)
+		t.r.probing = true
+		t.r.touch()
+	}
+}
+
+func (r *replica) report() *wire.Report {
+	if r.gate.shut() {
+		return &wire.Report{Shard: r.shard, WaitingFor: r.waitingFor()}
+	}
+	t := r.term
+	if t == nil || t.leader == nil {
+		return nil
+	}
+	report, group := &wire.Report{Shard: r.shard, Term: t.number}, r.applied.Group
+	for _, v := range group.Voters {
+		if t.caughtUp(v.Replica) {
+			report.HealthyReplicas++
+		}
+	}
+	if plan := t.View().Shard(r.shard); plan != nil && plan.Version >= group.PlacementVersion {
+		settled := len(group.Learners) == 0
+		for _, m := range plan.Members {
+			voter := memberOf(group.Voters, m.Replica) != nil
+			settled = settled && voter != m.Leaving
+			if m.Leaving && !voter && memberOf(group.Learners, m.Replica) == nil && group.PlacementVersion == plan.Version {
+				report.Removed = append(report.Removed, m.Replica)
+			}
+		}
+		if settled && (len(report.Removed) > 0 || len(plan.Members) == len(group.Voters)) {
+			report.SettledVersion = plan.Version
+		}
+	}
+	t.leader.Report(report)
+	return report
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// outgoing is reused for every Raft message of a lane.
+type outgoing struct {
+	envelope wire.Envelope
+	body     wire.Envelope_Raft
+	message  wire.RaftMessage
+	entries  []*wire.RaftEntry
+}
+
+func (r *replica) sendRaft(m *raftpb.Message) {
+	node := r.nodeOf(m.GetTo())
+	if node == 0 {
+		return
+	}
+	out := &r.set.scratch
+	for len(out.entries) < len(m.Entries) {
+		out.entries = append(out.entries, &wire.RaftEntry{})
+	}
+	for i, e := range m.Entries {
+		w := out.entries[i]
+		w.Term, w.Type, w.Data = e.GetTerm(), uint32(e.GetType()), e.Data
+	}
+	out.message = wire.RaftMessage{
+		Type: uint32(m.GetType()), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(),
+		LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+		Entries: out.entries[:len(m.Entries)],
+	}
+	if r.term == nil || r.term.prepare(&out.message) {
+		out.body.Raft, out.envelope.Body = &out.message, &out.body
+		r.send(node, &out.envelope)
+	}
+	for _, w := range out.message.Entries {
+		w.Data = nil
+	}
+}
+
+// decode makes a Raft message whose fields point into w.
+func decode(w *wire.RaftMessage) *raftpb.Message {
+	both := &struct {
+		raftpb.Message
+		kind raftpb.MessageType
+	}{kind: raftpb.MessageType(w.Type)}
+	m := &both.Message
+	m.Type, m.To, m.From, m.Term = &both.kind, &w.To, &w.From, &w.Term
+	m.LogTerm, m.Index, m.Commit = &w.LogTerm, &w.Index, &w.Commit
+	m.Reject, m.RejectHint, m.Context = &w.Reject, &w.RejectHint, w.Context
+	if len(w.Entries) == 0 {
+		return m
+	}
+	m.Entries = make([]*raftpb.Entry, len(w.Entries))
+	for i, from := range w.Entries {
+		e := &struct {
+			raftpb.Entry
+			term, index uint64
+			kind        raftpb.EntryType
+		}{term: from.Term, index: w.Index + 1 + uint64(i), kind: raftpb.EntryType(from.Type)}
+		e.Term, e.Index, e.Type, e.Data = &e.term, &e.index, &e.kind, from.Data
+		m.Entries[i] = &e.Entry
+	}
+	return m
+}
+
+// raftLogger keeps the library's warnings, and drops its narration.
+type raftLogger struct{ r *replica }
+
+func (raftLogger) Debug(...any)                  {}
+func (raftLogger) Debugf(string, ...any)         {}
+func (raftLogger) Info(...any)                   {}
+func (raftLogger) Infof(string, ...any)          {}
+func (l raftLogger) Warning(v ...any)            { l.r.logger.Debug(fmt.Sprint(v...)) }
+func (l raftLogger) Warningf(f string, v ...any) { l.Warning(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Error(v ...any)              { l.r.logger.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any)   { l.Error(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Fatal(v ...any)              { l.Panic(v...) }
+func (l raftLogger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
+func (l raftLogger) Panic(v ...any)              { l.Panicf("%s", fmt.Sprint(v...)) }
+func (l raftLogger) Panicf(f string, v ...any) {
+	panic(fmt.Sprintf("shard %d, replica %d: ", l.r.shard, l.r.id) + fmt.Sprintf(f, v...))
+}

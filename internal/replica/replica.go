@@ -1,0 +1,379 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// Applied state is committed to the engine when this much has gathered, or
+	// after saveAfter. The log has it meanwhile. Small batches keep a lane's
+	// pauses short; large ones store the machine's State less often.
+	saveBytes = 24 << 10
+	saveAfter = time.Second
+)
+
+// appliedKey holds a wire.Applied in every space.
+var appliedKey = []byte{0}
+
+// Invariant: log.FirstIndex()-1 <= the applied index on disk <= applied.Index <= the last synced index.
+type replica struct {
+	set    *Set
+	shard  uint32
+	id     uint64
+	logger *slog.Logger
+	meta   *wire.ReplicaMeta
+	log    *raftlog.Log
+	raft   *raft.RawNode
+
+	space   kv.Space
+	machine shard.Machine
+	applied *wire.Applied
+	unsaved bool
+
+	// syncing holds, for each batch on its way to disk, what may be sent or
+	// stepped once it is there.
+	syncing [][]*raftpb.Message
+	dirty   bool
+	closed  bool
+
+	gate *gate // nil once the replica is known to have forgotten nothing
+	term *term // nil unless it leads
+	election
+	requests
+	incoming *incoming
+}
+
+func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) (*replica, error) {
+	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
+	r.load()
+	if r.applied.Index+1 < log.FirstIndex() || r.applied.Index > log.LastIndex() {
+		r.space.Close()
+		return nil, fmt.Errorf("the data is at entry %d but the log holds %d to %d: the folder is damaged, or was copied while in use; empty it, and the node will be rebuilt",
+			r.applied.Index, log.FirstIndex(), log.LastIndex())
+	}
+	if meta.WholeInRun != s.Run {
+		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}}
+	}
+	r.startRaft()
+	return r, nil
+}
+
+// load opens the space that the meta names, and the machine in it.
+func (r *replica) load() {
+	r.space = r.set.Engine.Space(r.meta.Space)
+	r.applied = &wire.Applied{Group: &wire.Group{}}
+	if stored := r.space.Get(appliedKey); stored != nil {
+		wire.MustDecode(r.applied, stored)
+	} else if r.meta.Founders != nil {
+		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders}
+		r.unsaved = true
+	}
+	r.machine = r.set.Open(r.shard, r.meta.Kind, r.space, r.applied.State)
+	r.applied.State = nil
+	r.save()
+}
+
+func (r *replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.id,
+		Storage:                   storage{r},
+		Applied:                   r.applied.Index,
+		HeartbeatTick:             1,
+		ElectionTick:              10, // Only leaders tick, so this only times out hand-overs.
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             256 << 10,
+		MaxCommittedSizePerReady:  1 << 20,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          2 << 20,
+		Logger:                    raftLogger{r},
+	})
+	if err != nil {
+		r.set.Fatal(err)
+	}
+	r.raft = node
+	r.leaderLost(startDelay)
+	r.touch()
+}
+
+func (r *replica) close() {
+	r.closed = true
+	r.endTerm()
+	r.dismissAll()
+	r.abandonIncoming()
+	r.space.Close()
+}
+
+// touch has the replica flushed at the end of the turn.
+func (r *replica) touch() {
+	if !r.dirty {
+		r.dirty = true
+		r.set.dirty = append(r.set.dirty, r)
+	}
+}
+
+// step passes a message to Raft, which refuses only those from strangers.
+func (r *replica) step(m *raftpb.Message) {
+	_ = r.raft.Step(m)
+	r.touch()
+	if r.term != nil && m.GetTerm() > r.term.number && r.raft.BasicStatus().RaftState != raft.StateLeader {
+		r.endTerm()
+	}
+}
+
+func (r *replica) receive(from uint32, e *wire.Envelope) {
+	switch body := e.Body.(type) {
+	case *wire.Envelope_GateQuery:
+		r.answerGate(from, body.GateQuery)
+	case *wire.Envelope_GateAnswer:
+		r.gateAnswered(body.GateAnswer)
+	}
+	if r.gate.shut() {
+		return
+	}
+	switch body := e.Body.(type) {
+	case *wire.Envelope_Raft:
+		if body.Raft.To == r.id {
+			r.receiveRaft(from, body.Raft)
+		}
+	case *wire.Envelope_Confirm:
+		if body.Confirm.To == r.id {
+			r.receiveConfirm(from, body.Confirm)
+		}
+	case *wire.Envelope_SnapshotChunk:
+		if body.SnapshotChunk.To == r.id {
+			r.receiveChunk(from, body.SnapshotChunk)
+		}
+	case *wire.Envelope_SnapshotAck:
+		if r.term != nil {
+			r.term.chunkAcked(body.SnapshotAck)
+		}
+	}
+}
+
+func (r *replica) tick() {
+	now := r.set.Lane.Now()
+	r.expireRequests(now)
+	r.tickIncoming(now)
+	if r.gate != nil {
+		r.tickGate(now)
+	}
+	if r.term != nil {
+		r.term.tick(now)
+	} else {
+		r.tickFollower(now)
+		r.log.Release(r.applied.Index)
+	}
+}
+
+func (r *replica) flush() {
+	if r.term != nil {
+		r.term.flush()
+	}
+	if !r.raft.HasReady() {
+		return
+	}
+	ready := r.raft.Ready()
+	if ready.SoftState != nil {
+		r.roleChanged(ready.SoftState)
+	}
+	var votes []*raftpb.Message
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.store(m, ready.MustSync, votes)
+		case raftpb.MsgStorageApply:
+			r.apply(m)
+		case raftpb.MsgVote:
+			// A candidate's term is synced before anyone hears of it, so that
+			// the gate's answers cover every vote that was ever cast.
+			votes = append(votes, m)
+		case raftpb.MsgSnap:
+			if r.term != nil {
+				r.term.sendSnapshot(m.GetTo())
+			}
+		default:
+			r.sendRaft(m)
+		}
+	}
+	r.probing = false
+}
+
+// store writes to the log, and holds back the messages that depend on it.
+func (r *replica) store(m *raftpb.Message, mustSync bool, votes []*raftpb.Message) {
+	if m.Snapshot != nil {
+		r.install(m.Snapshot)
+	}
+	if m.Term != nil {
+		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+	}
+	if len(m.Entries) > 0 {
+		r.log.Append(m.Entries)
+	}
+	if r.gate != nil {
+		r.checkFloor()
+	}
+	if mustSync || m.Snapshot != nil {
+		r.awaitSync()
+	}
+	if last := len(r.syncing) - 1; last >= 0 {
+		r.syncing[last] = append(append(r.syncing[last], m.Responses...), votes...)
+	} else {
+		r.deliver(m.Responses)
+	}
+}
+
+func (r *replica) awaitSync() {
+	r.syncing = append(r.syncing, nil)
+	r.set.AfterSync(func() {
+		messages := r.syncing[0]
+		r.syncing = slices.Delete(r.syncing, 0, 1)
+		if !r.closed {
+			r.deliver(messages)
+		}
+	})
+}
+
+func (r *replica) deliver(messages []*raftpb.Message) {
+	for _, m := range messages {
+		if m.GetTo() == r.id {
+			r.step(m)
+		} else {
+			r.sendRaft(m)
+		}
+	}
+}
+
+func (r *replica) apply(m *raftpb.Message) {
+	for _, e := range m.Entries {
+		if e.GetTerm() != r.applied.Term {
+			r.machine.Begin(e.GetTerm())
+		}
+		r.applied.Index, r.applied.Term = e.GetIndex(), e.GetTerm()
+		if e.GetType() == raftpb.EntryConfChange {
+			r.applyGroupChange(e)
+		} else {
+			r.applyCommands(e)
+		}
+	}
+	r.deliver(m.Responses)
+
+	if !r.unsaved {
+		r.unsaved = true
+		r.after(r.set.Lane.Jitter(saveAfter), r.save)
+	}
+	if r.space.Pending() >= saveBytes {
+		r.commit()
+	}
+	if r.term != nil {
+		r.term.advanced()
+	}
+}
+
+// An entry holds many commands, each behind its length.
+func (r *replica) applyCommands(e *raftpb.Entry) {
+	t := r.term
+	own := t != nil && t.number == e.GetTerm() && len(e.Data) > 0
+	if own {
+		t.entriesInFlight--
+	}
+	for data := e.Data; len(data) > 0; {
+		command, n := protowire.ConsumeBytes(data)
+		data = data[n:]
+		result := r.machine.Apply(command)
+		if own {
+			t.applied(result)
+		}
+	}
+}
+
+func (r *replica) save() {
+	if r.unsaved {
+		r.unsaved = false
+		r.commit()
+	}
+}
+
+// commit puts the machine's writes, its state and the applied position into the engine, atomically.
+func (r *replica) commit() {
+	r.applied.State = r.machine.State()
+	r.space.Set(appliedKey, wire.Encode(r.applied))
+	r.applied.State = nil
+	r.space.Commit()
+}
+
+func (r *replica) after(d time.Duration, f func()) {
+	r.set.Lane.After(d, func() {
+		if !r.closed {
+			f()
+		}
+	})
+}
+
+// member returns a replica of this shard, by the log's group or else by the catalog.
+func (r *replica) member(id uint64) *api.Member {
+	if m := memberOf(r.applied.Group.Voters, id); m != nil {
+		return m
+	}
+	if m := memberOf(r.applied.Group.Learners, id); m != nil {
+		return m
+	}
+	return memberOf(r.set.View().Shard(r.shard).GetMembers(), id)
+}
+
+func (r *replica) send(node uint32, e *wire.Envelope) {
+	e.ToShard, e.FromShard = r.shard, r.shard
+	r.set.Send(node, e)
+}
+
+func (r *replica) lastEntry() position {
+	index := r.log.LastIndex()
+	term, _ := r.log.Term(index) // The last entry's term is always kept.
+	return position{term, index}
+}
+
+// storage shows a replica's log and state to Raft.
+type storage struct{ *replica }
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	// The stored commit index is only a hint: it is not synced by itself.
+	term, vote, commit := s.log.HardState()
+	commit = max(min(commit, s.log.LastIndex()), s.applied.Index)
+	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}, confState(s.applied.Group), nil
+}
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.log.Entries(lo, hi, maxSize)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		s.set.Fatal(err)
+	}
+	return entries, err
+}
+
+func (s storage) Term(i uint64) (uint64, error) { return s.log.Term(i) }
+func (s storage) LastIndex() (uint64, error)    { return s.log.LastIndex(), nil }
+func (s storage) FirstIndex() (uint64, error)   { return s.log.FirstIndex(), nil }
+
+// Snapshot only tells Raft that one can be had. sendSnapshot makes it.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	if s.set.transfers >= maxTransfers {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return describe(s.applied), nil
+}

@@ -1,0 +1,241 @@
+// Package replica runs one Raft replica of a shard, for any kind of shard.
+//
+// It promises its state machine that a command is applied only once a majority
+// has synced it, that a Leader starts only after every earlier term is applied,
+// and that a replica which may have forgotten something cannot undo either.
+//
+//	replica.go     opening, Raft's messages, and storing and applying entries
+//	election.go    when to campaign and to send heartbeats; idle shards are silent
+//	gate.go        the restart rule
+//	term.go        what a Leader may do: propose and confirm
+//	serve.go       requests, their deadlines, and who answers them
+//	snapshot.go    streaming a shard's state to a replica that is far behind
+//	membership.go  moving replicas and leadership to where the catalog wants them
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/lane"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/route"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Site is what the replicas of one lane share.
+type Site struct {
+	// Node sends an envelope to another node by encoding it at once.
+	route.Node
+	Self     uint32
+	Run      uint64
+	Lane     *lane.Lane
+	Router   *route.Router
+	Logs     *raftlog.Writer
+	Engine   kv.Engine
+	Open     shard.Opener
+	Log      *slog.Logger
+	Counters *Counters
+	// Fatal stops the node, and does not return.
+	Fatal func(error)
+}
+
+// Counters count what a node's replicas have done.
+type Counters struct {
+	Elections, Entries, Commands, Confirms, SnapshotsSent, SnapshotsInstalled atomic.Uint64
+}
+
+// Set is the replicas of one lane. All their writes of one turn go to the log
+// as one batch.
+type Set struct {
+	Site
+	byShard  map[uint32]*replica
+	replicas []*replica // by shard
+
+	dirty     []*replica
+	afterSync []func()
+	transfers int // snapshots being sent
+	stopping  bool
+	scratch   outgoing
+}
+
+// NewSet makes an empty set.
+func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
+
+// Recover opens a replica that the last run left. It starts behind the gate.
+func (s *Set) Recover(log *raftlog.Log, meta *wire.ReplicaMeta) error {
+	s.Logs.Adopt(log)
+	return s.add(log, meta)
+}
+
+// Match creates and removes replicas, of the shards for which mine holds, as
+// the node's view of the catalog has them.
+func (s *Set) Match(mine func(shard uint32) bool) {
+	view := s.View()
+	for _, r := range slices.Clone(s.replicas) {
+		// The saved view can be older than the one that created the replica.
+		listed := slices.ContainsFunc(view.Shard(r.shard).GetMembers(), func(m *api.Member) bool { return m.Replica == r.id })
+		if !listed && view.Version > r.meta.BornVersion {
+			s.remove(r)
+		}
+	}
+	for _, sh := range view.Shards() {
+		for _, m := range sh.Members {
+			if m.Node == s.Self && mine(sh.Id) && s.byShard[sh.Id] == nil {
+				s.create(sh, m, view.Version)
+			}
+		}
+	}
+}
+
+func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
+	log := s.Logs.Create(m.Replica)
+	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
+	if m.Run == s.Run {
+		meta.WholeInRun = s.Run
+	}
+	if memberOf(sh.Founders, m.Replica) != nil {
+		// Founders start after entry 1, so whoever joins later needs a snapshot
+		// and learns the group from it.
+		meta.Founders = &wire.Group{Voters: sh.Founders, Index: 1}
+		log.Reset(1, 1)
+		log.SetHardState(1, 0, 1)
+	}
+	log.SetMeta(wire.Encode(meta))
+	if err := s.add(log, meta); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) error {
+	r, err := open(s, log, meta)
+	if err != nil {
+		return fmt.Errorf("replica %d of shard %d: %w", log.ID(), meta.Shard, err)
+	}
+	s.byShard[r.shard] = r
+	at, _ := slices.BinarySearchFunc(s.replicas, r, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
+	s.replicas = slices.Insert(s.replicas, at, r)
+	return nil
+}
+
+func (s *Set) remove(r *replica) {
+	delete(s.byShard, r.shard)
+	s.replicas = slices.DeleteFunc(s.replicas, func(other *replica) bool { return other == r })
+	r.close()
+	r.log.Remove()
+	s.dropAfterSync(r.meta.Space)
+}
+
+// dropAfterSync deletes a space once the log durably no longer names it.
+func (s *Set) dropAfterSync(space uint64) {
+	s.AfterSync(func() { s.Lane.Offload(func() { s.Engine.Drop(space) }, func() {}) })
+}
+
+func (s *Set) newSpace() uint64 { return s.Lane.Rand().Uint64()>>1 | 1 }
+
+// Receive takes an envelope from another replica of the same shard.
+func (s *Set) Receive(from uint32, e *wire.Envelope) {
+	if r := s.byShard[e.ToShard]; r != nil {
+		r.receive(from, e)
+	}
+}
+
+// PeerDown starts elections for the shards that a node led.
+func (s *Set) PeerDown(node uint32) {
+	for _, r := range s.replicas {
+		r.peerDown(node)
+	}
+}
+
+// Vouched opens the gate for the replicas that were whole in the given run.
+func (s *Set) Vouched(run uint64) {
+	for _, r := range s.replicas {
+		if r.gate != nil && r.meta.WholeInRun == run {
+			r.becomeWhole()
+		}
+	}
+}
+
+// Stop makes every replica hand its leadership over.
+func (s *Set) Stop() { s.stopping = true }
+
+// Tick must be called every shard.TickInterval.
+func (s *Set) Tick() {
+	for _, r := range s.replicas {
+		r.tick()
+	}
+}
+
+// Reports returns the replicas' reports, and how many replicas there are.
+func (s *Set) Reports() (reports []*wire.Report, replicas int) {
+	for _, r := range s.replicas {
+		if report := r.report(); report != nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports, len(s.replicas)
+}
+
+// AfterSync calls f once all that this lane has written to the log is durable.
+func (s *Set) AfterSync(f func()) { s.afterSync = append(s.afterSync, f) }
+
+// Flush ends a turn: it carries out what the turn's events made Raft decide.
+func (s *Set) Flush() {
+	for i := 0; i < len(s.dirty); i++ { // Flushing may add to it.
+		r := s.dirty[i]
+		r.dirty = false
+		if !r.closed {
+			r.flush()
+		}
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+
+	if waiting := s.afterSync; len(waiting) > 0 || s.Logs.Pending() {
+		s.afterSync = nil
+		s.Logs.Submit(func() {
+			s.Lane.Post(func() {
+				for _, f := range waiting {
+					f()
+				}
+			})
+		})
+	}
+}
+
+// Save commits every replica's state to the engine, and returns a function to
+// be called once the engine has flushed. That frees the log up to a segment.
+func (s *Set) Save() (evacuate func(segment uint64)) {
+	saved := map[*replica]uint64{}
+	for _, r := range s.replicas {
+		r.save()
+		saved[r] = r.applied.Index
+	}
+	return func(segment uint64) {
+		for _, r := range s.replicas {
+			r.log.Evacuate(segment, saved[r])
+		}
+	}
+}
+
+// Close releases the replicas' spaces, once the lane has stopped.
+func (s *Set) Close() {
+	for _, r := range s.replicas {
+		r.close()
+	}
+}
+
+func memberOf(members []*api.Member, id uint64) *api.Member {
+	for _, m := range members {
+		if m.Replica == id {
+			return m
+		}
+	}
+	return nil
+}

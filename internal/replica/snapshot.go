@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/failpoint"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A snapshot is a copy of a replica's whole space, sent one chunk at a time.
+// The receiver fills a new space and flushes it. Only then does Raft hear of
+// the snapshot, and one record in the log switches the replica to that space.
+// A crash before that record leaves an orphan, which the next start deletes.
+
+const (
+	maxTransfers = 2 // for each lane
+	chunkBytes   = 256 << 10
+	// The pause between chunks holds a transfer to about 50 MB/s.
+	chunkPause = 4 * time.Millisecond
+	// The last chunk's answer waits for the engine's flush.
+	chunkTimeout = 10 * time.Second
+)
+
+// transfer is the sender's side.
+type transfer struct {
+	id, to   uint64
+	snapshot kv.Snapshot
+	next     []byte // the first key not yet read
+	chunk    *wire.SnapshotChunk
+	sequence uint64
+	sentAt   time.Duration
+	ackedAt  time.Duration
+	reading  bool
+	ended    bool
+}
+
+// incoming is the receiver's side.
+type incoming struct {
+	id, spaceID uint64
+	space       kv.Space
+	sequence    uint64 // of the next chunk
+	heardAt     time.Duration
+	writing     bool
+}
+
+func describe(a *wire.Applied) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(a.Term), ConfState: confState(a.Group)}}
+}
+
+func (t *term) sendSnapshot(to uint64) {
+	r := t.r
+	r.commit()
+	tr := &transfer{id: t.Rand().Uint64(), to: to, snapshot: r.space.Snapshot(), ackedAt: t.Now()}
+	t.transfers = append(t.transfers, tr)
+	r.set.transfers++
+	t.readChunk(tr)
+}
+
+func (t *term) readChunk(tr *transfer) {
+	if tr.ended {
+		return
+	}
+	chunk := &wire.SnapshotChunk{From: t.r.id, To: tr.to, Term: t.number, Transfer: tr.id, Sequence: tr.sequence, Last: true}
+	tr.reading = true
+	t.r.set.Lane.Offload(func() {
+		size := 0
+		tr.snapshot.Scan(tr.next, nil, false, func(key, value []byte) bool {
+			if size >= chunkBytes {
+				tr.next, chunk.Last = bytes.Clone(key), false
+				return false
+			}
+			chunk.Keys, chunk.Values = append(chunk.Keys, bytes.Clone(key)), append(chunk.Values, bytes.Clone(value))
+			size += len(key) + len(value)
+			return true
+		})
+	}, func() {
+		if tr.reading = false; tr.ended {
+			tr.snapshot.Close()
+			return
+		}
+		tr.chunk = chunk
+		t.sendChunk(tr)
+	})
+}
+
+func (t *term) sendChunk(tr *transfer) {
+	tr.sentAt = t.Now()
+	t.r.send(t.r.nodeOf(tr.to), &wire.Envelope{Body: &wire.Envelope_SnapshotChunk{SnapshotChunk: tr.chunk}})
+	failpoint.Hit("snapshot-chunk-sent")
+}
+
+func (t *term) chunkAcked(ack *wire.SnapshotAck) {
+	at := slices.IndexFunc(t.transfers, func(tr *transfer) bool { return tr.id == ack.Transfer })
+	if at < 0 {
+		return
+	}
+	switch tr := t.transfers[at]; {
+	case tr.chunk == nil || ack.Sequence != tr.sequence:
+	case ack.Refused:
+		t.finishTransfer(tr, raft.SnapshotFailure)
+	case tr.chunk.Last:
+		t.r.set.Counters.SnapshotsSent.Add(1)
+		t.finishTransfer(tr, raft.SnapshotFinish)
+	default:
+		tr.chunk, tr.ackedAt = nil, t.Now()
+		tr.sequence++
+		t.After(chunkPause, func() { t.readChunk(tr) })
+	}
+}
+
+func (t *term) tickTransfers(now time.Duration) {
+	for _, tr := range slices.Clone(t.transfers) {
+		if now-tr.ackedAt > chunkTimeout || !t.alive(tr.to) {
+			t.finishTransfer(tr, raft.SnapshotFailure)
+		} else if tr.chunk != nil && now-tr.sentAt > chunkTimeout/20 {
+			t.sendChunk(tr)
+		}
+	}
+}
+
+func (t *term) finishTransfer(tr *transfer, status raft.SnapshotStatus) {
+	t.r.raft.ReportSnapshot(tr.to, status)
+	t.r.touch()
+	t.endTransfer(tr)
+}
+
+func (t *term) endTransfer(tr *transfer) {
+	tr.ended = true
+	t.transfers = slices.DeleteFunc(t.transfers, func(other *transfer) bool { return other == tr })
+	t.r.set.transfers--
+	if !tr.reading {
+		tr.snapshot.Close()
+	}
+}
+
+func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
+	ack := func(refused bool) {
+		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: &wire.SnapshotAck{Transfer: chunk.Transfer, Sequence: chunk.Sequence, Refused: refused}}})
+	}
+	if chunk.Sequence == 0 && (r.incoming == nil || r.incoming.id != chunk.Transfer) {
+		r.abandonIncoming()
+		id := r.set.newSpace()
+		r.incoming = &incoming{id: chunk.Transfer, spaceID: id, space: r.set.Engine.Space(id)}
+	}
+	in := r.incoming
+	switch {
+	case in == nil || in.id != chunk.Transfer:
+		ack(true)
+		return
+	case chunk.Sequence < in.sequence:
+		ack(false)
+		return
+	case in.writing:
+		return
+	}
+	in.writing, in.heardAt = true, r.set.Lane.Now()
+	r.set.Lane.Offload(func() {
+		for i, key := range chunk.Keys {
+			in.space.Set(key, chunk.Values[i])
+		}
+		in.space.Commit()
+		if chunk.Last {
+			r.set.Engine.Flush()
+		}
+	}, func() {
+		if in.writing = false; r.incoming != in {
+			r.discard(in)
+			return
+		}
+		in.sequence++
+		if chunk.Last {
+			r.offerSnapshot(from, chunk)
+		}
+		ack(false)
+	})
+}
+
+// offerSnapshot lets Raft decide whether the staged space is still of use.
+func (r *replica) offerSnapshot(from uint32, last *wire.SnapshotChunk) {
+	failpoint.Hit("snapshot-staged")
+	applied := &wire.Applied{}
+	wire.MustDecode(applied, r.incoming.space.Get(appliedKey))
+	r.sender, r.senderNode = last.From, from
+	r.flush()
+	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &last.From, To: &r.id, Term: &last.Term, Snapshot: describe(applied)})
+	r.flush()
+	r.abandonIncoming()
+}
+
+// install switches to the staged space. Raft's answer waits for the log's sync.
+func (r *replica) install(snapshot *raftpb.Snapshot) {
+	in := r.incoming
+	r.incoming = nil
+	in.space.Close()
+	r.space.Close()
+	r.set.dropAfterSync(r.meta.Space)
+	r.meta.Space, r.meta.Founders = in.spaceID, nil
+	r.log.SetMeta(wire.Encode(r.meta))
+	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())
+	r.unsaved = false
+	r.load()
+	r.set.Counters.SnapshotsInstalled.Add(1)
+	failpoint.Hit("snapshot-installed")
+}
+
+func (r *replica) tickIncoming(now time.Duration) {
+	if in := r.incoming; in != nil && !in.writing && now-in.heardAt > chunkTimeout {
+		r.abandonIncoming()
+	}
+}
+
+func (r *replica) abandonIncoming() {
+	in := r.incoming
+	r.incoming = nil
+	if in != nil && !in.writing {
+		r.discard(in)
+	}
+}
+
+func (r *replica) discard(in *incoming) {
+	in.space.Close()
+	r.set.dropAfterSync(in.spaceID)
+}

@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// With so many entries on their way, further commands gather into one. An
+	// entry costs about as much as a small command, on each of three nodes.
+	maxEntriesInFlight = 2
+	maxEntryBytes      = 256 << 10
+
+	idleHeartbeat = time.Second
+	// Followers learn the commit index from the next entry, or after this long.
+	commitDelay = 20 * time.Millisecond
+	// A leader steps down when it has missed a majority for this long.
+	minorityTimeout = 250 * time.Millisecond
+)
+
+// term is everything that a replica keeps only while it leads.
+type term struct {
+	env
+	number uint64
+	// Nil until every earlier term is applied.
+	leader shard.Leader
+
+	// Commands not yet given to Raft, as entries. Open requests bound them.
+	batches         [][]byte
+	entriesInFlight int
+	// One for each command that is not yet applied, in order.
+	results []func(any)
+
+	confirms  confirms
+	followers map[uint64]*follower
+	transfers []*transfer
+	jobs      []*func() // finishes the background jobs that are running
+
+	heartbeatAt time.Duration
+	majorityAt  time.Duration // when a majority was last alive
+	handOverAt  time.Duration // no hand-over begins before this
+	changing    bool          // a change of the group is proposed and not yet applied
+}
+
+type follower struct {
+	tracker.Progress // as of the last tick
+	stalled          bool
+	confirmed        uint64 // the last round that it acknowledged
+}
+
+func (r *replica) beginTerm() {
+	now := r.set.Lane.Now()
+	t := &term{number: r.raft.BasicStatus().GetTerm(), followers: map[uint64]*follower{}, majorityAt: now, heartbeatAt: now}
+	t.env = env{r, func() bool { return r.term == t }}
+	r.term = t
+	r.set.Counters.Elections.Add(1)
+}
+
+func (r *replica) endTerm() {
+	t := r.term
+	if t == nil {
+		return
+	}
+	r.term = nil
+	for _, tr := range slices.Clone(t.transfers) {
+		t.endTransfer(tr)
+	}
+	for _, finish := range t.jobs {
+		(*finish)()
+	}
+	r.dismissServed()
+}
+
+func (t *term) Number() uint64 { return t.number }
+
+func (t *term) Propose(command []byte, done func(any)) {
+	last := len(t.batches) - 1
+	if last < 0 || len(t.batches[last]) >= maxEntryBytes {
+		t.batches, last = append(t.batches, nil), last+1
+	}
+	t.batches[last] = protowire.AppendBytes(t.batches[last], command)
+	t.results = append(t.results, done)
+	t.r.touch()
+}
+
+func (t *term) Background(job func(finish func())) {
+	t.r.set.Lane.Background(func(finish func()) {
+		if !t.current() {
+			finish()
+			return
+		}
+		t.jobs = append(t.jobs, &finish)
+		job(func() {
+			t.jobs = slices.DeleteFunc(t.jobs, func(f *func()) bool { return f == &finish })
+			finish()
+		})
+	})
+}
+
+func (t *term) flush() {
+	t.startConfirm()
+	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight || len(t.batches) > 1) {
+		if t.r.raft.Propose(t.batches[0]) != nil {
+			return // A hand-over is under way. If it fails, a later flush goes on.
+		}
+		t.entriesInFlight++
+		t.batches = slices.Delete(t.batches, 0, 1)
+		t.r.set.Counters.Entries.Add(1)
+	}
+}
+
+func (t *term) applied(result any) {
+	done := t.results[0]
+	t.results[0], t.results = nil, t.results[1:]
+	t.r.set.Counters.Commands.Add(1)
+	if done != nil {
+		done(result)
+	}
+}
+
+// advanced is called after entries were applied.
+func (t *term) advanced() {
+	if t.leader == nil && t.r.applied.Term == t.number {
+		t.leader = t.r.machine.Lead(t)
+		t.r.releaseParked()
+	}
+	t.releaseConfirmed()
+}
+
+func (t *term) follower(id uint64) *follower {
+	f := t.followers[id]
+	if f == nil {
+		f = &follower{}
+		t.followers[id] = f
+	}
+	return f
+}
+
+// prepare finishes a message to a follower, and reports whether to send it.
+func (t *term) prepare(m *wire.RaftMessage) bool {
+	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgHeartbeat:
+		m.Index = t.follower(m.To).Match
+		m.LogTerm, _ = t.r.log.Term(m.Index) // 0 if compacted, which checkMatch allows for.
+	case raftpb.MsgApp:
+		// Raft announces every commit at once, which doubles a write's messages.
+		now := t.r.set.Lane.Now()
+		if len(m.Entries) == 0 && !t.r.probing {
+			t.heartbeatAt = min(t.heartbeatAt, now+commitDelay)
+			return false
+		}
+		if len(m.Entries) > 0 && t.heartbeatAt > now {
+			t.heartbeatAt = max(t.heartbeatAt, now+commitDelay)
+		}
+	}
+	return true
+}
+
+func (t *term) tick(now time.Duration) {
+	r := t.r
+	last, needed, stalled := r.log.LastIndex(), r.applied.Index, false
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		f := t.follower(id)
+		f.stalled = f.stalled && p.Match == f.Match
+		if id != r.id && t.alive(id) {
+			stalled = stalled || f.stalled
+			if p.State == tracker.StateReplicate {
+				needed = min(needed, p.Match)
+			}
+		}
+		f.Progress, f.stalled = p, p.Match < last
+	})
+	r.log.Release(needed)
+
+	if t.majority(t.alive) {
+		t.majorityAt = now
+	} else if now-t.majorityAt > minorityTimeout {
+		r.stepDown()
+		return
+	}
+	if stalled || now >= t.heartbeatAt || r.raft.BasicStatus().LeadTransferee != 0 {
+		// Flush at once, so that each heartbeat's match is the one just noted.
+		t.heartbeatAt = now - now%idleHeartbeat + idleHeartbeat
+		r.raft.Tick()
+		r.touch()
+		r.flush()
+	}
+	if t.leader != nil && t.current() {
+		t.retryConfirm(now)
+		t.tickTransfers(now)
+		t.move(now)
+		t.leader.Tick()
+	}
+}
+
+func (t *term) alive(id uint64) bool {
+	return id == t.r.id || !t.r.set.Peer(t.r.nodeOf(id)).Down
+}
+
+// majority reports whether a majority of the voters is in some set.
+func (t *term) majority(in func(id uint64) bool) bool {
+	voters, n := t.r.applied.Group.Voters, 0
+	for _, v := range voters {
+		if in(v.Replica) {
+			n++
+		}
+	}
+	return n > len(voters)/2
+}
+
+// peerDown stops the stream of entries to a node that is not reading them.
+func (t *term) peerDown(node uint32) {
+	for _, v := range t.r.applied.Group.Voters {
+		if v.Node == node {
+			t.r.raft.ReportUnreachable(v.Replica)
+		}
+	}
+}

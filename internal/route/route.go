@@ -1,0 +1,187 @@
+// Package route gets a request from one shard to another shard's leader.
+//
+// It remembers who led each shard, follows hints, and asks the other replicas
+// when a leader is slow, so its callers never deal with failovers. In return
+// their requests must be safe to receive more than once.
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lane"
+	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// The other replicas are asked once a node of unknown health has been silent for this long.
+	askOthersAfter = 100 * time.Millisecond
+	// The same node is asked again after this long, in case a message was lost.
+	resendAfter = 700 * time.Millisecond
+	// So many hints are followed at once. More mean that replicas point at each other.
+	eagerHints = 3
+)
+
+// Node is what a Router needs of its node.
+type Node interface {
+	View() *topology.View
+	Peer(node uint32) liveness.Peer
+	Send(node uint32, e *wire.Envelope)
+}
+
+// Router holds one lane's open calls. Their callers bound how many there are.
+type Router struct {
+	lane    *lane.Lane
+	node    Node
+	leaders map[uint32]uint32
+	open    map[uint64]*call
+	order   []*call // open calls and some finished ones, oldest first
+	lastID  uint64
+}
+
+type call struct {
+	envelope *wire.Envelope
+	deadline time.Duration
+	done     func(*wire.Reply) // nil once finished
+
+	target uint32 // the supposed leader, or 0 if it has refused
+	sentAt time.Duration
+	asked  uint32 // the node last sent to
+	hints  int
+}
+
+// New makes a router.
+func New(l *lane.Lane, node Node) *Router {
+	// Ids start at random, so that no reply meant for an earlier run is taken.
+	return &Router{lane: l, node: node, leaders: map[uint32]uint32{}, open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8}
+}
+
+// Call is shard.Env's Call, made for the shard `from`.
+func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	req.TimeoutMs = uint32(max(timeout.Milliseconds(), 1))
+	req.CatalogVersion = max(req.CatalogVersion, r.node.View().Version)
+	r.lastID++
+	c := &call{
+		envelope: &wire.Envelope{ToShard: to, FromShard: from, Call: r.lastID, Body: &wire.Envelope_Request{Request: req}},
+		deadline: r.lane.Now() + timeout,
+		done:     done,
+	}
+	r.open[r.lastID] = c
+	r.order = append(r.order, c)
+
+	leader, known := r.leaders[to]
+	if !known {
+		leader = r.node.View().Shard(to).GetPreferredLeader()
+	}
+	if leader == 0 || r.node.Peer(leader).Down {
+		leader = r.nextMember(to, leader)
+	}
+	r.aim(c, leader)
+}
+
+// Replied takes a reply from a node.
+func (r *Router) Replied(from uint32, id uint64, reply *wire.Reply) {
+	c := r.open[id]
+	if c == nil {
+		return
+	}
+	shard := c.envelope.ToShard
+	code := reply.Error.GetCode()
+	if code != api.Error_NOT_LEADER && code != api.Error_OUTCOME_UNKNOWN {
+		if code == api.Error_SHARD_GONE {
+			delete(r.leaders, shard)
+		} else if !reply.Follower {
+			r.leaders[shard] = from
+		}
+		r.finish(c, reply)
+		return
+	}
+	if from == c.target {
+		c.target = 0
+	}
+	hint := reply.Error.Leader
+	if hint == 0 || hint == c.target || r.node.Peer(hint).Down {
+		return // Tick tries again.
+	}
+	r.leaders[shard] = hint
+	if c.hints++; c.hints <= eagerHints {
+		r.aim(c, hint)
+	}
+}
+
+// Down moves the calls that wait for a node to other replicas. Those hold them
+// until the election is over.
+func (r *Router) Down(node uint32) {
+	for _, c := range r.order {
+		if c.done != nil && c.target == node {
+			r.aim(c, r.nextMember(c.envelope.ToShard, node))
+		}
+	}
+}
+
+// Tick retries and expires calls.
+func (r *Router) Tick() {
+	now := r.lane.Now()
+	for _, c := range r.order { // Calls that this loop opens are not part of it.
+		if c.done != nil {
+			r.chase(c, now)
+		}
+	}
+	r.order = slices.DeleteFunc(r.order, func(c *call) bool { return c.done == nil })
+}
+
+func (r *Router) chase(c *call, now time.Duration) {
+	shard, peer, waited := c.envelope.ToShard, r.node.Peer(c.target), now-c.sentAt
+	c.hints = 0
+	switch {
+	case now >= c.deadline:
+		r.finish(c, &wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "shard %d did not answer in time; try again", shard)})
+	case c.target == 0:
+		r.aim(c, r.nextMember(shard, c.asked))
+	case waited >= resendAfter:
+		r.aim(c, c.target)
+	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
+		if other := r.nextMember(shard, c.asked); other != c.target {
+			r.send(c, other)
+		} else {
+			r.send(c, r.nextMember(shard, other))
+		}
+	}
+}
+
+func (r *Router) aim(c *call, node uint32) {
+	c.target, c.sentAt = node, r.lane.Now()
+	r.send(c, node)
+}
+
+func (r *Router) send(c *call, node uint32) {
+	if node != 0 {
+		c.asked = node
+		r.node.Send(node, c.envelope)
+	}
+}
+
+func (r *Router) finish(c *call, reply *wire.Reply) {
+	done := c.done
+	delete(r.open, c.envelope.Call)
+	c.done, c.envelope = nil, nil
+	done(reply)
+}
+
+// nextMember returns the node of the replica after the given one, a live one if it can.
+func (r *Router) nextMember(shard, after uint32) uint32 {
+	members := r.node.View().Shard(shard).GetMembers()
+	if len(members) == 0 {
+		return 0
+	}
+	at := slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == after })
+	for i := range members {
+		if node := members[(at+1+i)%len(members)].Node; !r.node.Peer(node).Down {
+			return node
+		}
+	}
+	return members[(at+1)%len(members)].Node
+}

@@ -1,0 +1,27 @@
+// Package wire holds the messages that nodes send to each other and store on
+// disk. Clients never see them; their contract is package api.
+package wire
+
+import "fmt"
+
+// Encode serializes a message. The generated code cannot fail at that.
+func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := m.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// MustDecode reads a message that this program wrote and a checksum has since
+// guarded, so failure is a bug. The message points into data.
+func MustDecode(m interface{ UnmarshalVTUnsafe([]byte) error }, data []byte) {
+	if err := m.UnmarshalVTUnsafe(data); err != nil {
+		panic(fmt.Sprintf("stored %T does not decode: %v", m, err))
+	}
+}
+
+// Before reports whether a is the earlier attempt. Nil is before all others.
+func (a *Attempt) Before(b *Attempt) bool {
+	return a.GetTerm() < b.GetTerm() || a.GetTerm() == b.GetTerm() && a.GetSequence() < b.GetSequence()
+}

@@ -903,8 +903,10 @@ type Shard struct {
 	// The node that should lead when all is well.
 	PreferredLeader uint32 `protobuf:"varint,7,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
 	Version         uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The members that were added, and are not yet known to have caught up.
+	Joining       []uint64 `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -991,6 +993,13 @@ func (x *Shard) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Shard) GetJoining() []uint64 {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
 }
 
 type Member struct {
@@ -1144,7 +1153,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\rR\x05width\"5\n" +
 	"\tDuplicate\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xc5\x02\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xdf\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1153,7 +1162,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x15.ledgerline.v1.MemberR\amembers\x121\n" +
 	"\bfounders\x18\x06 \x03(\v2\x15.ledgerline.v1.MemberR\bfounders\x12)\n" +
 	"\x10preferred_leader\x18\a \x01(\rR\x0fpreferredLeader\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\"(\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12\x18\n" +
+	"\ajoining\x18\t \x03(\x04R\ajoining\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +

@@ -1,0 +1,177 @@
+// Package agent is a node's one link with the catalog. It tells the catalog
+// that the node is up and how its shards are doing, and keeps the node's copy
+// of the catalog current and on disk.
+//
+// Both directions carry only what has changed, and one heartbeat is in flight
+// at a time, so an idle node costs the catalog one small call a second.
+// Nothing on the data path waits for the agent.
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	beatInterval = time.Second
+	beatTimeout  = 2 * time.Second
+	// retryAfter keeps nodes from swamping a catalog that is in trouble.
+	retryAfter = 250 * time.Millisecond
+	// saveInterval spares the disk while the catalog changes quickly.
+	saveInterval = 250 * time.Millisecond
+)
+
+// Config says which node an agent speaks for.
+type Config struct {
+	// Node has the node's id, and the addresses and zone that it has in this run.
+	Node *api.Node
+	Run  uint64
+	// Save stores the whole catalog, so that the node can start without it.
+	Save func(*api.Delta) error
+	// Expelled, if set, is called once if another store has taken this one's name.
+	Expelled func()
+}
+
+type agent struct {
+	Config
+	env shard.AgentEnv
+
+	sequence uint64
+	// told is what the catalog's leader has of this node's reports, by shard id.
+	// It means nothing unless inStep.
+	told    []*wire.Report
+	inStep  bool
+	beating bool
+	// A heartbeat goes at `due`, or as soon after `earliest` as there is news.
+	due, earliest time.Duration
+	poked         bool
+
+	saved    uint64
+	saving   bool
+	nextSave time.Duration
+}
+
+// New returns the agent of a node whose view already knows of the node.
+func New(env shard.AgentEnv, config Config) shard.Agent {
+	return &agent{Config: config, env: env}
+}
+
+// Serve takes a poke, the only request that an agent gets.
+func (a *agent) Serve(r *shard.Request) {
+	a.poked = true
+	r.Reply(&wire.Reply{})
+	a.beat()
+}
+
+func (a *agent) Tick() {
+	a.beat()
+	a.save()
+}
+
+func (a *agent) beat() {
+	now := a.env.Now()
+	if a.beating || now < a.earliest {
+		return
+	}
+	reports, replicas := a.env.Reports()
+	if now < a.due && !a.poked && slices.EqualFunc(a.told, reports, sameNews) {
+		return
+	}
+	a.sequence++
+	view := a.env.View()
+	beat := &wire.Heartbeat{
+		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version,
+		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
+	}
+	if a.inStep {
+		beat.Reports, beat.Ended = changes(a.told, reports)
+	}
+	if known := view.Node(a.Node.Id); known.GetAddress() != a.Node.Address ||
+		known.GetHttpAddress() != a.Node.HttpAddress || known.GetZone() != a.Node.Zone {
+		beat.Moved = a.Node
+	}
+	// The jitter parts nodes that were started, or poked, together.
+	a.due = now + beatInterval - time.Duration(a.env.Rand().Int64N(int64(beatInterval/5)))
+	a.told, a.beating, a.poked = slices.Clone(reports), true, false
+	request := &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: beat}}
+	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}}, beatTimeout, a.hear)
+}
+
+func (a *agent) hear(reply *wire.Reply) {
+	a.beating = false
+	a.inStep = reply.Error == nil && !reply.GetCatalog().GetResend()
+	if !a.inStep {
+		a.due = 0
+	}
+	if reply.Error != nil {
+		a.earliest = a.env.Now() + retryAfter
+	}
+	delta := reply.GetCatalog().GetDelta()
+	if delta == nil {
+		return
+	}
+	view := a.env.View().Apply(delta)
+	if view == a.env.View() {
+		return
+	}
+	a.env.SetView(view)
+	if self := view.Node(a.Node.Id); a.Expelled != nil && (self == nil || self.State == api.Node_REPLACED) {
+		a.Expelled()
+		a.Expelled = nil
+	}
+	a.save()
+}
+
+func (a *agent) save() {
+	view := a.env.View()
+	if a.saving || view.Version == a.saved || a.env.Now() < a.nextSave {
+		return
+	}
+	a.saving = true
+	var err error
+	a.env.Offload(func() { err = a.Save(view.Whole()) }, func() {
+		a.saving, a.nextSave = false, a.env.Now()+saveInterval
+		if err != nil {
+			a.env.Log().Error("cannot save the catalog; will try again", "error", err)
+			a.nextSave += beatInterval
+			return
+		}
+		a.saved = view.Version
+	})
+}
+
+// changes compares two lists of reports, both by shard id.
+func changes(old, now []*wire.Report) (changed []*wire.Report, ended []uint32) {
+	for _, r := range now {
+		for len(old) > 0 && old[0].Shard < r.Shard {
+			ended, old = append(ended, old[0].Shard), old[1:]
+		}
+		if len(old) == 0 || !old[0].EqualVT(r) {
+			changed = append(changed, r)
+		}
+		if len(old) > 0 && old[0].Shard == r.Shard {
+			old = old[1:]
+		}
+	}
+	for _, r := range old {
+		ended = append(ended, r.Shard)
+	}
+	return changed, ended
+}
+
+// sameNews reports whether two reports agree in all that somebody waits for.
+// Counters and lag can wait for the next heartbeat.
+func sameNews(a, b *wire.Report) bool {
+	x, y := a.Index, b.Index
+	return a == b || a.Shard == b.Shard && a.Term == b.Term &&
+		a.SettledVersion == b.SettledVersion &&
+		slices.Equal(a.Removed, b.Removed) &&
+		slices.Equal(a.WaitingFor, b.WaitingFor) &&
+		a.Base.GetTableVersion() == b.Base.GetTableVersion() &&
+		x.GetCovered() == y.GetCovered() && x.GetLost() == y.GetLost() && x.GetRetired() == y.GetRetired() &&
+		len(x.GetDuplicates()) == len(y.GetDuplicates())
+}

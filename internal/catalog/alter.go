@@ -1,0 +1,206 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// A shard count is fixed for good, so the defaults leave room to grow.
+	minDefaultTableShards = 16
+	minDefaultIndexShards = 8
+	maxDefaultShards      = 1024
+	maxIndexesPerTable    = 32
+	// dropPatience is how long a drop waits for shards that may be down.
+	dropPatience = 5 * time.Second
+)
+
+// alter decides a change once for each request id, logs the outcome whatever
+// it is, and answers when the change has taken effect.
+func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
+	if spread := req.GetSpread(); spread != nil {
+		l.confirm(r, func() { l.declareSpread(r, spread) })
+		return
+	}
+	r.Late = func() *api.Error {
+		return api.Errorf(api.Error_UNAVAILABLE, "too few nodes are up to place new shards; see `ledgerline status`")
+	}
+	l.await(r, func() bool { return req.GetCreateTable() == nil || l.canPlace() }, func() {
+		e := l.edit()
+		outcome := cmp.Or(l.machine.outcomes[req.GetRequestId()], l.unapplied[req.GetRequestId()])
+		if outcome == nil {
+			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId()}
+			err := l.decide(e, req, outcome)
+			outcome.Code, outcome.Message = uint32(err.GetCode()), err.GetMessage()
+			if outcome.RequestId != 0 {
+				e.outcomes = append(e.outcomes, outcome)
+			}
+		}
+		r.Proposed, r.Late = true, nil
+		l.commit(e, func() { l.conclude(r, req, outcome) })
+	})
+}
+
+// decide makes a change and notes its subject, or leaves the edit as it is.
+func (l *leader) decide(e *edit, req *api.AlterRequest, subject *wire.AlterOutcome) *api.Error {
+	switch c := req.GetChange().(type) {
+	case *api.AlterRequest_CreateTable:
+		return l.createTable(e, c.CreateTable, subject)
+	case *api.AlterRequest_DropTable:
+		return l.dropTable(e, c.DropTable, subject)
+	case *api.AlterRequest_CreateIndex:
+		return l.createIndex(e, c.CreateIndex)
+	case *api.AlterRequest_DropIndex:
+		return l.dropIndex(e, c.DropIndex, subject)
+	case *api.AlterRequest_PauseBuild:
+		return l.pause(e, c.PauseBuild, true)
+	case *api.AlterRequest_ResumeBuild:
+		return l.pause(e, c.ResumeBuild, false)
+	case *api.AlterRequest_DrainNode:
+		return l.drain(e, c.DrainNode, true)
+	case *api.AlterRequest_UndrainNode:
+		return l.drain(e, c.UndrainNode, false)
+	}
+	return api.Errorf(api.Error_INVALID, "the request names no change")
+}
+
+func (l *leader) conclude(r *shard.Request, req *api.AlterRequest, outcome *wire.AlterOutcome) {
+	if outcome.Code != 0 {
+		r.Fail(&api.Error{Code: api.Error_Code(outcome.Code), Message: outcome.Message})
+		return
+	}
+	start := l.term.Now()
+	l.await(r, func() bool {
+		t := l.machine.view.Table(outcome.Table)
+		switch req.Change.(type) {
+		case *api.AlterRequest_CreateTable:
+			return t == nil || l.logged(t, 1)
+		case *api.AlterRequest_DropIndex:
+			x := topology.Build(t, outcome.Build)
+			return x == nil || x.State == api.Index_DROPPING && l.logged(t, t.Version) || l.term.Now()-start >= dropPatience
+		}
+		return t == nil // A drop waits for the table to go. The others name no table.
+	}, func() {
+		answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}})
+	})
+}
+
+func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOutcome) *api.Error {
+	if err := schema.CheckTable(c); err != nil {
+		return invalid(err)
+	}
+	if t := l.ahead.TableNamed(c.Name); t != nil {
+		if !slices.Equal(t.Key, c.Key) || c.Shards != 0 && int(c.Shards) != len(t.Ranges) {
+			return api.Errorf(api.Error_INVALID, "table %q already exists, with key %q and %d shards; drop it first, or choose another name", t.Name, t.Key, len(t.Ranges))
+		}
+		subject.Table = t.Id
+		return nil
+	}
+	e.last.Table++
+	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Version: e.version}
+	byDefault := min(max(len(l.ahead.Nodes()), minDefaultTableShards), maxDefaultShards)
+	t.Ranges = l.createShards(e, t.Id, 0, cmp.Or(c.Shards, uint32(byDefault)))
+	e.tables[t.Id], subject.Table = t, t.Id
+	l.term.Log().Info("table created", "table", t.Name, "shards", len(t.Ranges))
+	return nil
+}
+
+func (l *leader) dropTable(e *edit, name string, subject *wire.AlterOutcome) *api.Error {
+	t, err := findTable(l.ahead, name)
+	if err != nil {
+		return err
+	}
+	e.table(t.Id).Dropping, subject.Table = true, t.Id
+	l.term.Log().Info("dropping table", "table", t.Name)
+	return nil
+}
+
+func (l *leader) createIndex(e *edit, c *api.CreateIndex) *api.Error {
+	t, err := findTable(l.ahead, c.GetName().GetTable())
+	if err != nil {
+		return err
+	}
+	if err := schema.CheckIndex(t, c); err != nil {
+		return invalid(err)
+	}
+	definition := c.Definition.CloneVT()
+	switch old := topology.IndexNamed(t, c.Name.Index); {
+	case old == nil && len(t.Indexes) >= maxIndexesPerTable:
+		return api.Errorf(api.Error_INVALID, "table %q has %d indexes, which is the limit; drop one first", t.Name, len(t.Indexes))
+	case old == nil:
+	case old.State == api.Index_FAILED:
+		e.index(t.Id, old.Build).State = api.Index_DROPPING
+	default:
+		definition.Shards = cmp.Or(definition.Shards, old.Definition.Shards)
+		if !definition.EqualVT(old.Definition) {
+			return api.Errorf(api.Error_INVALID, "index %q of table %q already exists, with another definition; drop it first, or choose another name", old.Name, t.Name)
+		}
+		return nil
+	}
+	definition.Shards = cmp.Or(definition.Shards, uint32(max(len(t.Ranges)/4, minDefaultIndexShards)))
+	addBuild(e, t, &api.Index{Name: c.Name.Index, Definition: definition, State: api.Index_SAMPLING})
+	return nil
+}
+
+func addBuild(e *edit, t *api.Table, x *api.Index) {
+	e.last.Build++
+	x.Build = e.last.Build
+	t = e.table(t.Id)
+	t.Indexes = append(t.Indexes, x)
+}
+
+func (l *leader) dropIndex(e *edit, name *api.IndexName, subject *wire.AlterOutcome) *api.Error {
+	t, x, err := findIndex(l.ahead, name)
+	if err != nil {
+		return err
+	}
+	state := api.Index_DROPPING
+	if kept(x) {
+		state = api.Index_RETIRING
+	}
+	l.setState(e, t, x, state)
+	subject.Table, subject.Build = t.Id, x.Build
+	return nil
+}
+
+func (l *leader) pause(e *edit, name *api.IndexName, paused bool) *api.Error {
+	t, x, err := findIndex(l.ahead, name)
+	if err == nil && x.Paused != paused && (x.State == api.Index_SAMPLING || x.State == api.Index_BUILDING) {
+		e.index(t.Id, x.Build).Paused = paused
+	}
+	return err
+}
+
+func findTable(view *topology.View, name string) (*api.Table, *api.Error) {
+	if t := view.TableNamed(name); t != nil {
+		return t, nil
+	}
+	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table named %q", name)
+}
+
+func findIndex(view *topology.View, name *api.IndexName) (*api.Table, *api.Index, *api.Error) {
+	t, err := findTable(view, name.GetTable())
+	if err != nil {
+		return nil, nil, err
+	}
+	if x := topology.IndexNamed(t, name.GetIndex()); x != nil {
+		return t, x, nil
+	}
+	return nil, nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index named %q", t.Name, name.GetIndex())
+}
+
+// invalid passes on a refusal by package schema.
+func invalid(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	}
+	return api.Errorf(api.Error_INVALID, "%v", err)
+}

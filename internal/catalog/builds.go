@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The states of a build:
+//
+//	SAMPLING ─▶ BUILDING ─▶ READY ─▶ RETIRING ─▶ DROPPING ─▶ gone
+//	               │          └─ lost ─▶ DROPPING, and a new build is BUILDING
+//	               └─ duplicates ─▶ FAILED
+//
+// Index shards go last, after every base shard has logged that it no longer
+// keeps the build. Until then a write may still need to place a claim there.
+
+const (
+	// retirePatience is how long a dropped index waits for its shards to refuse queries.
+	retirePatience = 2 * time.Second
+	// maxDuplicates bounds what a failed build lists.
+	maxDuplicates = 20
+)
+
+// tendTable takes a table and its builds one step further, where they can go.
+func (l *leader) tendTable(t *api.Table) {
+	if !t.Dropping {
+		for _, x := range t.Indexes {
+			// One command for each build, so that placement sees the last one's shards.
+			l.change(func(e *edit) { l.tendBuild(e, l.ahead.Table(t.Id), x) })
+		}
+		return
+	}
+	if l.timers.elapsed("table", uint64(t.Id)) >= dropPatience || l.logged(t, t.Version) {
+		l.change(func(e *edit) {
+			e.tables[t.Id] = nil
+			e.removeShards(t.Ranges)
+			for _, x := range t.Indexes {
+				e.removeShards(x.Ranges)
+				delete(l.samples, x.Build)
+			}
+		})
+	}
+}
+
+func (l *leader) tendBuild(e *edit, t *api.Table, x *api.Index) {
+	switch x.State {
+	case api.Index_SAMPLING:
+		if s := l.sample(t, x); s.pending == 0 && l.canPlace() {
+			next := l.setState(e, t, x, api.Index_BUILDING)
+			next.Frozen = s.spreads(len(t.Ranges), x.Definition.Shards)
+			next.Ranges = l.createShards(e, t.Id, x.Build, x.Definition.Shards)
+		}
+	case api.Index_BUILDING, api.Index_READY:
+		l.tendKept(e, t, x)
+	case api.Index_RETIRING:
+		if l.timers.elapsed("build", uint64(x.Build)) >= retirePatience || l.retired(x) {
+			l.setState(e, t, x, api.Index_DROPPING)
+		}
+	case api.Index_FAILED:
+		if len(x.Ranges) > 0 && l.logged(t, t.Version) {
+			e.removeShards(x.Ranges)
+			e.index(t.Id, x.Build).Ranges = nil
+		}
+	case api.Index_DROPPING:
+		awaited := slices.ContainsFunc(t.Indexes, func(next *api.Index) bool { return l.waitsFor(next, x) })
+		if !awaited && l.logged(t, t.Version) {
+			e.removeShards(x.Ranges)
+			next := e.table(t.Id)
+			next.Indexes = slices.DeleteFunc(next.Indexes, func(other *api.Index) bool { return other.Build == x.Build })
+		}
+	}
+}
+
+func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
+	reports := l.roll.heard.reports(l.ahead, x.Ranges)
+	covered, lost := true, false
+	var duplicates []*api.Duplicate
+	for _, r := range reports {
+		covered, lost = covered && r.GetIndex().GetCovered(), lost || r.GetIndex().GetLost()
+		duplicates = append(duplicates, r.GetIndex().GetDuplicates()...)
+	}
+	switch {
+	case lost:
+		if l.canPlace() {
+			l.rebuild(e, t, x, reports)
+		}
+	case x.State == api.Index_READY:
+	case len(duplicates) > 0:
+		next := l.setState(e, t, x, api.Index_FAILED)
+		next.Failure = "several records share a value of this unique index; change or delete them, then create the index again"
+		next.Duplicates = duplicates[:min(len(duplicates), maxDuplicates)]
+	case covered && every(t.Indexes, func(old *api.Index) bool { return !l.waitsFor(x, old) }):
+		l.setState(e, t, x, api.Index_READY)
+	}
+}
+
+// rebuild replaces a build that has fallen off a change log. Both happen in
+// one command, so no base shard is ever without a unique index's rule.
+func (l *leader) rebuild(e *edit, t *api.Table, old *api.Index, reports []*wire.Report) {
+	l.term.Log().Warn("index has fallen off a change log; rebuilding it", "table", t.Name, "index", old.Name)
+	l.setState(e, t, old, api.Index_DROPPING)
+	x := &api.Index{
+		Name: old.Name, Definition: old.Definition, State: api.Index_BUILDING, Paused: old.Paused,
+		Frozen: spreads(old, reports), Rebuild: old.Rebuild || old.State == api.Index_READY,
+	}
+	addBuild(e, t, x)
+	x.Ranges = l.createShards(e, t.Id, x.Build, x.Definition.Shards)
+}
+
+// waitsFor reports whether a unique rebuild is held back by a build that it
+// replaces. Once ready it grants claims that the old one never hears of, so
+// the old one must by then have stopped answering "not found".
+func (l *leader) waitsFor(x, old *api.Index) bool {
+	return x.State == api.Index_BUILDING && x.Rebuild && x.Definition.Unique &&
+		old.Name == x.Name && old.Build < x.Build && !l.retired(old)
+}
+
+func (l *leader) setState(e *edit, t *api.Table, x *api.Index, state api.Index_State) *api.Index {
+	l.term.Log().Info("index changes state", "table", t.Name, "index", x.Name, "build", x.Build, "state", state.String())
+	delete(l.samples, x.Build)
+	next := e.index(t.Id, x.Build)
+	next.State, next.Paused = state, x.Paused && state == api.Index_BUILDING
+	return next
+}
+
+// kept reports whether a build is being fed, and is meant to go on.
+func kept(x *api.Index) bool { return x.State == api.Index_BUILDING || x.State == api.Index_READY }
+
+// logged reports whether every base shard has a leader, and has logged the
+// table at this version or a later one.
+func (l *leader) logged(t *api.Table, version uint64) bool {
+	return every(l.roll.heard.reports(l.ahead, t.Ranges), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= version })
+}
+
+func (l *leader) retired(x *api.Index) bool {
+	return every(l.roll.heard.reports(l.ahead, x.Ranges), func(r *wire.Report) bool { return r.GetIndex().GetRetired() })
+}

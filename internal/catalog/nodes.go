@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/placement"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func (l *leader) heartbeat(r *shard.Request, beat *wire.Heartbeat) {
+	reply := &wire.CatalogReply{}
+	// A store that has been replaced is not listened to, but does get the news.
+	if n := l.ahead.Node(beat.Node); current(n) {
+		var fresh bool
+		fresh, reply.Resend = l.roll.hear(beat)
+		if fresh && beat.Moved != nil {
+			l.change(func(e *edit) { relocate(e, n, beat.Moved) })
+		}
+		l.roll.contact(n.Id).version = l.machine.view.Version
+	}
+	if beat.Version < l.machine.view.Version {
+		reply.Delta = l.machine.since(beat.Version)
+	}
+	answer(r, reply)
+}
+
+func relocate(e *edit, n, to *api.Node) {
+	if n.Address != to.Address || n.HttpAddress != to.HttpAddress || n.Zone != to.Zone {
+		n = e.node(n.Id)
+		n.Address, n.HttpAddress, n.Zone = to.Address, to.HttpAddress, to.Zone
+	}
+}
+
+func (l *leader) join(r *shard.Request, join *wire.Join) {
+	e := l.edit()
+	id, err := l.admit(e, join)
+	if err != nil {
+		r.Fail(err)
+		return
+	}
+	l.commit(e, func() { answer(r, &wire.CatalogReply{Node: id, Delta: l.machine.since(0)}) })
+}
+
+// admit returns a store's node id, and makes the node if it is new.
+func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
+	n := join.Node
+	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
+		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
+	}
+	for _, known := range l.ahead.Nodes() {
+		switch {
+		case known.Store != n.Store:
+		case !current(known):
+			return 0, api.Errorf(api.Error_FORBIDDEN, "this folder's store has been replaced by a newer one named %q; start the node on an empty folder", known.Name)
+		case known.Name != n.Name:
+			return 0, api.Errorf(api.Error_FORBIDDEN, "this folder belongs to node %q; use that name, or an empty folder", known.Name)
+		default:
+			return known.Id, nil
+		}
+	}
+	if old := nodeNamed(l.ahead, n.Name); old != nil {
+		// Two machines that were given one name must not take it in turns.
+		if old.Address != n.Address && (l.roll.heard.up(old.Id) || !l.roll.called()) {
+			return 0, api.Errorf(api.Error_UNAVAILABLE, "node %q is running at %s; stop it, or choose another name", old.Name, old.Address)
+		}
+		e.node(old.Id).State = api.Node_REPLACED
+		l.term.Log().Warn("node has come back with a new store; rebuilding its replicas", "name", n.Name)
+	}
+	e.last.Node++
+	id := e.last.Node
+	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Version: e.version}
+	l.roll.admit(id, join.Run)
+	return id, nil
+}
+
+func nodeNamed(view *topology.View, name string) *api.Node {
+	for _, n := range view.Nodes() {
+		if n.Name == name && current(n) {
+			return n
+		}
+	}
+	return nil
+}
+
+// drain starts to empty a node, or stops.
+func (l *leader) drain(e *edit, name string, start bool) *api.Error {
+	n := nodeNamed(l.ahead, name)
+	if n == nil {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no node named %q", name)
+	}
+	if start == (n.State == api.Node_DRAINING) {
+		return nil
+	}
+	if !start {
+		e.node(n.Id).State = api.Node_ACTIVE
+		return nil
+	}
+	others := 0
+	for _, other := range l.ahead.Nodes() {
+		if other != n && other.State == api.Node_ACTIVE {
+			others++
+		}
+	}
+	if others < placement.Replicas {
+		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, placement.Replicas)
+	}
+	e.node(n.Id).State = api.Node_DRAINING
+	return nil
+}
+
+// tendNodes notes who has gone away or come back, and forgets replaced stores.
+func (l *leader) tendNodes(e *edit) {
+	for _, n := range l.ahead.Nodes() {
+		switch {
+		case n.State == api.Node_ACTIVE && l.roll.silence(n.Id) >= l.machine.options.AwayAfter:
+			e.node(n.Id).State = api.Node_AWAY
+			l.term.Log().Warn("node is away; rebuilding its replicas elsewhere", "name", n.Name)
+		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):
+			e.node(n.Id).State = api.Node_ACTIVE
+			l.term.Log().Info("node is back", "name", n.Name)
+		case n.State == api.Node_REPLACED && holdings(l.ahead)[n.Id] == 0:
+			e.nodes[n.Id] = nil
+		}
+	}
+}
+
+// holdings counts each node's members.
+func holdings(view *topology.View) map[uint32]int {
+	count := map[uint32]int{}
+	for _, s := range view.Shards() {
+		for _, m := range s.Members {
+			count[m.Node]++
+		}
+	}
+	return count
+}

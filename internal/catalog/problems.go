@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/placement"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+const (
+	// healthyLagMs is the lag that the store promises while all is well.
+	healthyLagMs = 2000
+	// maxNamed keeps a problem to one line, however many nodes have it.
+	maxNamed = 5
+)
+
+// problems says what is wrong and what to do, worst first.
+func problems(view *topology.View, status *api.StatusReply) []string {
+	var all []string
+	if !status.CatalogUp {
+		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
+	}
+	return slices.Concat(all, shardProblems(view, status), nodeProblems(status), indexProblems(status))
+}
+
+func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
+	nodes := 0
+	for _, n := range status.Nodes {
+		if current(n.Node) {
+			nodes++
+		}
+	}
+	var leaderless, weak, awaited []string
+	for _, s := range status.Shards {
+		switch id := fmt.Sprint(s.Shard.Id); {
+		case s.Leader == 0:
+			leaderless = append(leaderless, id)
+			for _, node := range s.WaitingFor {
+				if n := view.Node(node); n != nil && !slices.Contains(awaited, n.Name) {
+					awaited = append(awaited, n.Name)
+				}
+			}
+		case int(s.HealthyReplicas) < min(nodes, placement.Replicas):
+			weak = append(weak, id)
+		}
+	}
+	all = note(all, "No leader, and so no service, for %s.", "shard", leaderless)
+	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. Start what is missing. "+
+		"If a node is lost for good, `ledgerline give-up NODE` goes on without it, and may lose writes that only it still had.", "node", awaited)
+	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
+}
+
+func nodeProblems(status *api.StatusReply) (all []string) {
+	var down, away, gone, replaced []string
+	for _, n := range status.Nodes {
+		switch name, state := n.Node.Name, n.Node.State; {
+		case n.Up:
+		case state == api.Node_REPLACED:
+			replaced = append(replaced, name)
+		case state == api.Node_ACTIVE:
+			down = append(down, name)
+		case n.Replicas > 0:
+			away = append(away, name)
+		case state == api.Node_AWAY:
+			gone = append(gone, name)
+		}
+	}
+	all = note(all, "Down: %s. The replicas of a node that stays down are rebuilt elsewhere.", "node", down)
+	all = note(all, "Down for long: %s. Replicas are being rebuilt elsewhere, if there are nodes to take them.", "node", away)
+	all = note(all, "Down, with all replicas rebuilt elsewhere: %s. Drain a node that is not coming back.", "node", gone)
+	return note(all, "Rebuilding the replicas that were on the lost disk of %s.", "node", replaced)
+}
+
+func indexProblems(status *api.StatusReply) (all []string) {
+	for _, s := range status.Indexes {
+		switch x, name := s.Index, s.Table+"/"+s.Index.Name; {
+		case x.State == api.Index_FAILED:
+			all = append(all, fmt.Sprintf("Index %s has failed: %s.", name, x.Failure))
+		case x.State == api.Index_BUILDING && x.Rebuild:
+			all = append(all, fmt.Sprintf("Index %s fell too far behind, and refuses queries until it is rebuilt (%.0f%% done).", name, 100*s.Progress))
+		case x.State != api.Index_READY:
+		case s.LagMs == nil:
+			all = append(all, fmt.Sprintf("Index %s does not know how far behind it is: one of its shards, or of its table's, is not answering.", name))
+		case *s.LagMs > healthyLagMs:
+			all = append(all, fmt.Sprintf("Index %s is %.1f s behind its table. Look for a node that is down or overloaded.", name, float64(*s.LagMs)/1000))
+		}
+	}
+	return all
+}
+
+// note adds a problem about some things, if there are any.
+func note(all []string, format, noun string, names []string) []string {
+	switch n := len(names); {
+	case n == 0:
+		return all
+	case n == 1:
+		return append(all, fmt.Sprintf(format, noun+" "+names[0]))
+	case n > maxNamed:
+		names = append(names[:maxNamed:maxNamed], "...")
+		fallthrough
+	default:
+		return append(all, fmt.Sprintf(format, fmt.Sprintf("%d %ss (%s)", n, noun, strings.Join(names, ", "))))
+	}
+}

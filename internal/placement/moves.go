@@ -1,0 +1,226 @@
+package placement
+
+import "slices"
+
+// A copy takes disk and network from its sender and its receiver, so few run
+// at once. Repairs may use more than is left to moves for balance.
+const (
+	repairsPerNode = 8
+	movesPerNode   = 4
+	copiesInAll    = 128
+	// handOversPerRound bounds the shards that pause for a new leader at once.
+	handOversPerRound = 32
+)
+
+// Change is one step for one shard. Each of its nodes may be zero, for none.
+type Change struct {
+	Shard uint32
+	// The replica on Remove is to leave, once the new one on Add has caught up.
+	Add, Remove uint32
+	Preferred   uint32
+}
+
+// Changes returns the steps to start now, most urgent first. It returns none
+// when all is even, or when as much is under way as may be.
+func (p *Plan) Changes() []Change {
+	var changes []Change
+	for _, step := range []func(*shard) (Change, bool){p.repair, p.separate, p.unseat} {
+		for _, s := range p.shards {
+			if c, ok := step(s); ok {
+				changes = append(changes, c)
+			}
+		}
+	}
+	for _, g := range p.groups {
+		for !g.catalog {
+			c, ok := p.levelReplicas(g)
+			if !ok {
+				break
+			}
+			changes = append(changes, c)
+		}
+	}
+	limit := len(changes) + handOversPerRound
+	for _, g := range p.groups {
+		for !g.catalog && len(changes) < limit {
+			chain := p.levelLeaders(g)
+			if len(chain) == 0 {
+				break
+			}
+			changes = append(changes, chain...)
+		}
+	}
+	return changes
+}
+
+// repair adds a replica that is missing, or moves one off an emptying node. If
+// the best node for it is busy it waits, rather than copy the shard twice.
+func (p *Plan) repair(s *shard) (Change, bool) {
+	if s.sender == nil {
+		return Change{}, false
+	}
+	var from *node
+	if len(s.staying) >= Replicas {
+		for _, n := range s.staying {
+			if n.Emptying && (from == nil || !n.Up) {
+				from = n
+			}
+		}
+		if from == nil || s.joining {
+			return Change{}, false
+		}
+	}
+	to := p.target(s, from)
+	if to == nil || !p.hasRoom(s, to, repairsPerNode) {
+		return Change{}, false
+	}
+	return p.move(s, from, to), true
+}
+
+// separate moves a replica out of a zone that has more than its part of them.
+func (p *Plan) separate(s *shard) (Change, bool) {
+	var from *node
+	for _, n := range s.staying {
+		crowded := s.crowding(n, nil) > (Replicas+p.zones-1)/max(p.zones, 1)
+		if crowded && n.open() && (from == nil || s.group.compareReplicas(n, from) > 0) {
+			from = n
+		}
+	}
+	if from == nil || !s.steady {
+		return Change{}, false
+	}
+	to := p.target(s, from)
+	if to == nil || s.crowding(to, from) >= s.crowding(from, from) || !p.hasRoom(s, to, movesPerNode) {
+		return Change{}, false
+	}
+	return p.move(s, from, to), true
+}
+
+// unseat takes leadership off an emptying node, which need not wait for a copy.
+func (p *Plan) unseat(s *shard) (Change, bool) {
+	if slices.Contains(s.staying, s.preferred) && !s.preferred.Emptying || !s.chooseLeader() {
+		return Change{}, false
+	}
+	return Change{Shard: s.id, Preferred: s.preferred.ID}, true
+}
+
+// levelReplicas makes one move that evens out a group. It takes from the
+// heaviest node that can give, so that no node gives what it must get back.
+func (p *Plan) levelReplicas(g *group) (Change, bool) {
+	gains := func(from, to *node) bool {
+		return evens(g.replicas[from.index]-g.replicas[to.index], from.replicas-to.replicas)
+	}
+	for _, from := range p.givers(g.compareReplicas, gains) {
+		for _, s := range g.shards {
+			if !s.steady || !slices.Contains(s.staying, from) {
+				continue
+			}
+			to := p.target(s, from)
+			if to != nil && gains(from, to) && s.crowding(to, from) <= s.crowding(from, from) && p.hasRoom(s, to, movesPerNode) {
+				return p.move(s, from, to), true
+			}
+		}
+	}
+	return Change{}, false
+}
+
+// givers returns the open nodes that have too much beside the lightest one,
+// heaviest first.
+func (p *Plan) givers(compare func(a, b *node) int, gains func(from, to *node) bool) []*node {
+	if len(p.open) == 0 {
+		return nil
+	}
+	lightest := slices.MinFunc(p.open, compare)
+	var givers []*node
+	for _, n := range p.open {
+		if gains(n, lightest) {
+			givers = append(givers, n)
+		}
+	}
+	slices.SortStableFunc(givers, func(a, b *node) int { return compare(b, a) })
+	return givers
+}
+
+// levelLeaders passes one leadership from a heavy node to a light one. The two
+// may share no shard, so it looks for a chain of nodes that each take one
+// shard and pass on another.
+func (p *Plan) levelLeaders(g *group) []Change {
+	gains := func(from, to *node) bool {
+		return evens(g.leaders[from.index]-g.leaders[to.index], from.leaders-to.leaders)
+	}
+	led := map[*node][]*shard{}
+	for _, s := range g.shards {
+		if s.steady {
+			led[s.preferred] = append(led[s.preferred], s)
+		}
+	}
+	for _, from := range p.givers(g.compareLeaders, gains) {
+		reached, through := reach(from, led)
+		to := slices.MinFunc(reached, g.compareLeaders)
+		if !gains(from, to) {
+			continue
+		}
+		var chain []Change
+		for to != from {
+			s := through[to]
+			giver := s.preferred
+			s.prefer(to)
+			chain = append(chain, Change{Shard: s.id, Preferred: to.ID})
+			to = giver
+		}
+		return chain
+	}
+	return nil
+}
+
+// reach returns the nodes that a leadership can be passed to, nearest first,
+// and for each the shard that it would take.
+func reach(from *node, led map[*node][]*shard) ([]*node, map[*node]*shard) {
+	reached, through := []*node{from}, map[*node]*shard{from: nil}
+	for i := 0; i < len(reached); i++ {
+		for _, s := range led[reached[i]] {
+			for _, n := range s.staying {
+				if _, seen := through[n]; !seen && n.open() {
+					reached, through[n] = append(reached, n), s
+				}
+			}
+		}
+	}
+	return reached, through
+}
+
+func (p *Plan) hasRoom(s *shard, to *node, perNode int) bool {
+	return s.unborn || p.copies < copiesInAll && to.copies < perNode && s.sender.copies < perNode
+}
+
+func (p *Plan) countCopy(s *shard, to *node) {
+	p.copies++
+	to.copies++
+	s.sender.copies++
+}
+
+func (p *Plan) move(s *shard, from, to *node) Change {
+	c := Change{Shard: s.id, Add: to.ID}
+	if from != nil {
+		c.Remove = from.ID
+		s.remove(from)
+	}
+	s.add(to)
+	if from == s.preferred && s.chooseLeader() {
+		c.Preferred = s.preferred.ID
+	}
+	if !s.unborn {
+		s.steady, s.joining = false, true
+		p.countCopy(s, to)
+	}
+	return c
+}
+
+// chooseLeader prefers the open member that leads least, if there is one.
+func (s *shard) chooseLeader() bool {
+	open := slices.DeleteFunc(slices.Clone(s.staying), func(n *node) bool { return !n.open() })
+	if len(open) > 0 {
+		s.prefer(slices.MinFunc(open, s.group.compareLeaders))
+	}
+	return len(open) > 0
+}

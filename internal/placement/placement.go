@@ -1,0 +1,281 @@
+// Package placement decides which nodes hold a shard's replicas, and which of
+// them leads. It is a pure function of the cluster that it is shown.
+//
+// In order of importance it wants: three replicas on three nodes that are not
+// being emptied; as few of them in one zone as can be; each table and index
+// spread evenly, since load is even only within one of those; all replicas
+// spread evenly; and the same two for leaders. Every move that is not a repair
+// improves the first of these measures that it changes, so moves come to an
+// end and none is ever undone.
+//
+// A replica counts at its destination from the moment that its move starts. A
+// node that is merely down keeps its share, and neither gives nor takes.
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Replicas is how many replicas a shard has, given as many nodes.
+const Replicas = 3
+
+// catalogWeight is what a replica of the catalog counts for. Its work grows
+// with the cluster, and in a large one this gives it nodes of its own.
+const catalogWeight = 2
+
+// Node is a place for replicas. Its id is not zero.
+type Node struct {
+	ID   uint32
+	Zone string
+	Up   bool
+	// Emptying nodes are to give up all that they hold.
+	Emptying bool
+}
+
+// Shard is where a shard is now, and how it is doing.
+type Shard struct {
+	ID uint32
+	// Group is the same for the shards of one table, or of one index. The
+	// catalog's is zero.
+	Group uint64
+	// Staying includes Joining. A node in Leaving cannot take a new replica yet.
+	Staying, Joining, Leaving []uint32
+	Preferred                 uint32
+	// Leader is the node that leads now, or zero.
+	Leader  uint32
+	Healthy int
+}
+
+// Plan is a cluster as it will be after the changes made so far.
+type Plan struct {
+	nodes  []*node
+	open   []*node // up, and not emptying
+	zones  int     // among the open nodes
+	shards []*shard
+	groups []*group
+	copies int // under way
+}
+
+type node struct {
+	Node
+	index, zone int
+	// What it holds of all groups.
+	replicas, leaders int
+	// copies counts the copies under way that it sends or receives.
+	copies int
+	// partners counts the shards that it shares with each other node.
+	partners map[*node]int
+}
+
+func (n *node) open() bool { return n.Up && !n.Emptying }
+
+type shard struct {
+	id               uint32
+	group            *group
+	staying, leaving []*node
+	preferred        *node
+	// sender is the leader, which a new replica is copied from.
+	sender *node
+	// steady shards are whole, healthy and at rest. Only they move for balance.
+	steady bool
+	// unborn shards exist only in this plan, so moving them is free.
+	unborn  bool
+	joining bool
+}
+
+type group struct {
+	catalog bool
+	shards  []*shard
+	// By node index.
+	replicas, leaders []int32
+}
+
+// New starts a plan. The order of nodes and shards must not depend on chance.
+func New(nodes []Node, shards []Shard) *Plan {
+	p := &Plan{}
+	byID := p.addNodes(nodes)
+	find := func(ids []uint32) (found []*node) {
+		for _, id := range ids {
+			found = append(found, byID[id])
+		}
+		return found
+	}
+	groups := map[uint64]*group{}
+	for _, in := range shards {
+		if groups[in.Group] == nil {
+			groups[in.Group] = p.addGroup(in.Group == 0)
+		}
+		s := p.addShard(in.ID, groups[in.Group])
+		for _, n := range find(in.Staying) {
+			s.add(n)
+		}
+		s.prefer(byID[in.Preferred])
+		s.leaving, s.sender, s.joining = find(in.Leaving), byID[in.Leader], len(in.Joining) > 0
+		if s.sender == nil {
+			continue // Its copies are stuck, and must not hold up others.
+		}
+		s.steady = !s.joining && len(s.leaving) == 0 && in.Healthy >= len(s.staying)
+		for _, n := range find(in.Joining) {
+			p.countCopy(s, n)
+		}
+	}
+	return p
+}
+
+func (p *Plan) addNodes(nodes []Node) map[uint32]*node {
+	byID := make(map[uint32]*node, len(nodes))
+	zones, openZones := map[string]int{}, map[string]bool{}
+	for i, in := range nodes {
+		if _, ok := zones[in.Zone]; !ok {
+			zones[in.Zone] = len(zones)
+		}
+		n := &node{Node: in, index: i, zone: zones[in.Zone], partners: map[*node]int{}}
+		byID[n.ID] = n
+		p.nodes = append(p.nodes, n)
+		if n.open() {
+			p.open = append(p.open, n)
+			openZones[n.Zone] = true
+		}
+	}
+	p.zones = len(openZones)
+	return byID
+}
+
+func (p *Plan) addGroup(catalog bool) *group {
+	g := &group{catalog: catalog, replicas: make([]int32, len(p.nodes)), leaders: make([]int32, len(p.nodes))}
+	p.groups = append(p.groups, g)
+	return g
+}
+
+func (p *Plan) addShard(id uint32, g *group) *shard {
+	s := &shard{id: id, group: g}
+	g.shards = append(g.shards, s)
+	p.shards = append(p.shards, s)
+	return s
+}
+
+// Place finds nodes for a new group of shards, numbered from first. It needs
+// one node that is up and not emptying, and uses fewer than three if it must.
+func (p *Plan) Place(first uint32, count int) []Shard {
+	g := p.addGroup(false)
+	for i := range count {
+		s := p.addShard(first+uint32(i), g)
+		s.unborn, s.steady = true, true
+		for range min(Replicas, len(p.open)) {
+			s.add(p.target(s, nil))
+		}
+		s.prefer(s.staying[0])
+	}
+	// Choosing one at a time can leave the last few shards a poor choice.
+	for {
+		if _, ok := p.levelReplicas(g); !ok {
+			break
+		}
+	}
+	for len(p.levelLeaders(g)) > 0 {
+	}
+	placed := make([]Shard, count)
+	for i, s := range g.shards {
+		placed[i] = Shard{ID: s.id, Preferred: s.preferred.ID}
+		for _, n := range s.staying {
+			placed[i].Staying = append(placed[i].Staying, n.ID)
+		}
+	}
+	return placed
+}
+
+// target returns the best node for a replica that takes the place of the one
+// on from, or is a further one if from is nil. It returns nil if there is none.
+func (p *Plan) target(s *shard, from *node) *node {
+	var best *node
+	var lowest [3]int
+	for _, n := range p.open {
+		cost := [3]int{s.crowding(n, from), int(s.group.replicas[n.index]), n.replicas}
+		order := slices.Compare(cost[:], lowest[:])
+		if best != nil && order > 0 || slices.Contains(s.staying, n) || slices.Contains(s.leaving, n) {
+			continue
+		}
+		if best == nil || order < 0 || s.breakTie(n, best) < 0 {
+			best, lowest = n, cost
+		}
+	}
+	return best
+}
+
+// breakTie orders two nodes that are equally light. A shard's first node is to
+// lead it. The others should be strangers to it, so that the work of a node
+// that fails falls on many.
+func (s *shard) breakTie(a, b *node) int {
+	order := cmp.Compare(a.copies, b.copies)
+	if len(s.staying) == 0 {
+		order = s.group.compareLeaders(a, b)
+	}
+	shared := 0
+	for _, n := range s.staying {
+		shared += n.partners[a] - n.partners[b]
+	}
+	return cmp.Or(order, shared, cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
+}
+
+// scatter is a hash that orders the nodes differently for every shard.
+func scatter(shard, node uint32) uint64 {
+	x := (uint64(shard)<<32 | uint64(node)) * 0x9e3779b97f4a7c15
+	return (x ^ x>>32) * 0x9e3779b97f4a7c15
+}
+
+// crowding counts the shard's replicas in n's zone, but for the one on from.
+func (s *shard) crowding(n, from *node) (count int) {
+	for _, other := range s.staying {
+		if other != from && other.zone == n.zone {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *shard) add(n *node) {
+	s.count(n, 1)
+	s.staying = append(s.staying, n)
+}
+
+func (s *shard) remove(n *node) {
+	s.staying = slices.DeleteFunc(s.staying, func(other *node) bool { return other == n })
+	s.count(n, -1)
+}
+
+func (s *shard) count(n *node, by int) {
+	s.group.replicas[n.index] += int32(by)
+	if s.group.catalog {
+		n.replicas += by * catalogWeight
+	} else {
+		n.replicas += by
+	}
+	for _, other := range s.staying {
+		n.partners[other] += by
+		other.partners[n] += by
+	}
+}
+
+func (s *shard) prefer(n *node) {
+	if old := s.preferred; old != nil {
+		s.group.leaders[old.index]--
+		old.leaders--
+	}
+	if s.preferred = n; n != nil {
+		s.group.leaders[n.index]++
+		n.leaders++
+	}
+}
+
+func (g *group) compareReplicas(a, b *node) int {
+	return cmp.Or(int(g.replicas[a.index]-g.replicas[b.index]), a.replicas-b.replicas)
+}
+
+func (g *group) compareLeaders(a, b *node) int {
+	return cmp.Or(int(g.leaders[a.index]-g.leaders[b.index]), a.leaders-b.leaders)
+}
+
+// evens reports whether passing one thing from a node to another makes them
+// more alike, given how many more the first has: of the group, and in all.
+func evens(inGroup int32, inAll int) bool { return inGroup > 1 || inGroup == 1 && inAll > 1 }

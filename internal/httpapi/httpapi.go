@@ -22,10 +22,11 @@ type Backend interface {
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
-	Catalog(context.Context, *api.CatalogRequest) (*api.Delta, error)
+	// Catalog returns the catalog as it is now, or else an error and the last copy.
+	Catalog(context.Context) (*api.Delta, error)
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
 	IndexStatus(context.Context, *api.IndexName) (*api.IndexStatusReply, error)
-	Status(context.Context) (*api.StatusReply, error)
+	Status(context.Context, *api.StatusRequest) (*api.StatusReply, error)
 }
 
 type server struct{ backend Backend }

@@ -33,7 +33,7 @@ func (s server) createIndex(ctx context.Context, t target, b indexBody) (describ
 	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
 		return describe.Index{}, err
 	}
-	return s.getIndex(ctx, t, b.common)
+	return created(s.getIndex(ctx, t, b.common))
 }
 
 func (s server) getIndex(ctx context.Context, t target, _ common) (describe.Index, error) {

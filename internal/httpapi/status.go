@@ -5,17 +5,14 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/describe"
-	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
 func (s server) status(ctx context.Context, _ target, _ common) (describe.Status, error) {
-	// Only names are taken from the catalog, so this node's copy will do.
-	whole, err := s.backend.Catalog(ctx, &api.CatalogRequest{})
+	view, err := s.view(ctx)
 	if err != nil {
 		return describe.Status{}, err
 	}
-	view := new(topology.View).Apply(whole)
-	status, err := s.backend.Status(ctx)
+	status, err := s.backend.Status(ctx, &api.StatusRequest{})
 	if err != nil {
 		return describe.Status{}, err
 	}

@@ -32,7 +32,7 @@ func (s server) createTable(ctx context.Context, t target, b tableBody) (describ
 	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
 		return describe.Table{}, err
 	}
-	return s.getTable(ctx, t, b.common)
+	return created(s.getTable(ctx, t, b.common))
 }
 
 // shardCount returns 0, which leaves it to the catalog, only if none was given.
@@ -94,13 +94,20 @@ func (s server) table(ctx context.Context, t target) (*api.Table, error) {
 // left, the catalog is probably down, and this node's copy has to do.
 func (s server) view(ctx context.Context) (*topology.View, error) {
 	deadline, _ := ctx.Deadline()
-	half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 	defer cancel()
-	whole, err := s.backend.Catalog(half, &api.CatalogRequest{Fresh: true})
-	if err != nil {
-		if whole, err = s.backend.Catalog(ctx, &api.CatalogRequest{}); err != nil {
-			return nil, err
-		}
+	whole, err := s.backend.Catalog(ctx)
+	if whole.GetVersion() == 0 {
+		return &topology.View{}, err
 	}
 	return new(topology.View).Apply(whole), nil
+}
+
+// created passes on the description of something just created. Failing to
+// get it must not tell the caller that nothing was written.
+func created[Reply any](reply Reply, err error) (Reply, error) {
+	if err != nil {
+		err = api.Errorf(api.Error_OUTCOME_UNKNOWN, "it was created, but could not be read back (%v): send the request again", err)
+	}
+	return reply, err
 }

@@ -1,0 +1,56 @@
+package token
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"reflect"
+	"testing"
+)
+
+func TestMergeKeepsTheHighestLSNOfEachShard(t *testing.T) {
+	text, err := Merge(Encode(7, 2, 9, 5), "", Encode(7, 1, 3, 1<<40), Encode(7, 2, 9, 8), Encode(7, 2, 9, 6))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := Token{7, []Position{{1, 3, 1 << 40}, {2, 9, 8}}}
+	if got, err := Parse(text); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got.Positions, err)
+	}
+	if _, err := Merge(text, Encode(8, 2, 9, 5)); err == nil {
+		t.Error("merged tokens of two clusters")
+	}
+	if none, err := Merge("", ""); none != "" || err != nil {
+		t.Errorf("got %q, %v", none, err)
+	}
+}
+
+func TestDamageIsNoticed(t *testing.T) {
+	text := Encode(0xfeed, 2, 300, 123456)
+	for i := range text {
+		if _, err := Parse(text[:i]); err == nil {
+			t.Errorf("accepted the first %d characters", i)
+		}
+		for c := range rune(128) {
+			if changed := text[:i] + string(c) + text[i+1:]; changed != text {
+				if _, err := Parse(changed); err == nil {
+					t.Errorf("accepted %q", changed)
+				}
+			}
+		}
+	}
+}
+
+// FuzzParse also signs its input, to get past the checksum as a forger would.
+func FuzzParse(f *testing.F) {
+	f.Add([]byte("\x01cluster!\x01\x02\x03"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		signed := binary.BigEndian.AppendUint32(data[:len(data):len(data)], crc32.Checksum(data, castagnoli))
+		for _, text := range []string{string(data), encoding.EncodeToString(signed)} {
+			if token, err := Parse(text); err == nil {
+				if again, err := Parse(token.String()); err != nil || !reflect.DeepEqual(again, token) {
+					t.Fatalf("%q came back as %q, %v", token, again, err)
+				}
+			}
+		}
+	})
+}

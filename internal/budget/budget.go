@@ -36,6 +36,9 @@ func DefaultMemory() int64 {
 // Engine is the storage engine's share, for its cache and its write buffers.
 func Engine(memory int64) int64 { return memory * 2 / 5 }
 
+// Log is how much Raft log to keep on disk. Its index takes a twelfth of that in memory.
+func Log(memory int64) int64 { return min(memory, 1<<30) }
+
 // PaceCollector lets the heap grow between collections by half of what is live,
 // plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
 // of latency, so a small heap should not have many. It sets no hard limit, for a

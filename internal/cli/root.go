@@ -35,6 +35,7 @@ func rootCommand() *cobra.Command {
 	}
 	addGroup(root, "Run a cluster:",
 		devCommand(),
+		nodeCommand(),
 	)
 	addGroup(root, "Use a cluster:") // status, table, index, get, put, query, ...
 

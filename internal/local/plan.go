@@ -24,7 +24,7 @@ func (c *Cluster) plan(i int) Node {
 		Log:  c.path(filepath.Join("logs", name+".log")),
 	}
 	var founders []string
-	for _, port := range c.ports.first[:min(c.cfg.Nodes, maxFounders)] {
+	for _, port := range c.ports.first[:min(len(c.ports.first), maxFounders)] {
 		founders = append(founders, loopback(port))
 	}
 	cores := (runtime.GOMAXPROCS(0) + c.cfg.Nodes - 1) / c.cfg.Nodes

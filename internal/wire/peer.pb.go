@@ -269,28 +269,28 @@ func (x *Inspection) GetReports() []*Report {
 	return nil
 }
 
-type LostNode struct {
+type LostNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Nodes         []uint32               `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LostNode) Reset() {
-	*x = LostNode{}
+func (x *LostNodes) Reset() {
+	*x = LostNodes{}
 	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LostNode) String() string {
+func (x *LostNodes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LostNode) ProtoMessage() {}
+func (*LostNodes) ProtoMessage() {}
 
-func (x *LostNode) ProtoReflect() protoreflect.Message {
+func (x *LostNodes) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -302,23 +302,23 @@ func (x *LostNode) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LostNode.ProtoReflect.Descriptor instead.
-func (*LostNode) Descriptor() ([]byte, []int) {
+// Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
+func (*LostNodes) Descriptor() ([]byte, []int) {
 	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *LostNode) GetCluster() uint64 {
+func (x *LostNodes) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
 	}
 	return 0
 }
 
-func (x *LostNode) GetNode() uint32 {
+func (x *LostNodes) GetNodes() []uint32 {
 	if x != nil {
-		return x.Node
+		return x.Nodes
 	}
-	return 0
+	return nil
 }
 
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
@@ -342,15 +342,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
-	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\"8\n" +
-	"\bLostNode\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node2\x81\x02\n" +
+	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\";\n" +
+	"\tLostNodes\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\x82\x02\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12=\n" +
 	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12>\n" +
-	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x12;\n" +
-	"\x06GiveUp\x12\x19.ledgerline.wire.LostNode\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x12<\n" +
+	"\x06GiveUp\x12\x1a.ledgerline.wire.LostNodes\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -370,7 +370,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Hello)(nil),         // 1: ledgerline.wire.Hello
 	(*Welcome)(nil),       // 2: ledgerline.wire.Welcome
 	(*Inspection)(nil),    // 3: ledgerline.wire.Inspection
-	(*LostNode)(nil),      // 4: ledgerline.wire.LostNode
+	(*LostNodes)(nil),     // 4: ledgerline.wire.LostNodes
 	(*api.Node)(nil),      // 5: ledgerline.v1.Node
 	(*Report)(nil),        // 6: ledgerline.wire.Report
 	(*emptypb.Empty)(nil), // 7: google.protobuf.Empty
@@ -386,7 +386,7 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	7, // 5: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
 	8, // 6: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
 	7, // 7: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	4, // 8: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNode
+	4, // 8: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
 	0, // 9: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
 	9, // 10: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
 	3, // 11: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection

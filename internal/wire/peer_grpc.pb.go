@@ -37,7 +37,7 @@ type PeerClient interface {
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(ctx context.Context, in *Join, opts ...grpc.CallOption) (*CatalogReply, error)
 	Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error)
-	GiveUp(ctx context.Context, in *LostNode, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	GiveUp(ctx context.Context, in *LostNodes, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type peerClient struct {
@@ -78,7 +78,7 @@ func (c *peerClient) Inspect(ctx context.Context, in *emptypb.Empty, opts ...grp
 	return out, nil
 }
 
-func (c *peerClient) GiveUp(ctx context.Context, in *LostNode, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *peerClient) GiveUp(ctx context.Context, in *LostNodes, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, Peer_GiveUp_FullMethodName, in, out, cOpts...)
@@ -99,7 +99,7 @@ type PeerServer interface {
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(context.Context, *Join) (*CatalogReply, error)
 	Inspect(context.Context, *emptypb.Empty) (*Inspection, error)
-	GiveUp(context.Context, *LostNode) (*emptypb.Empty, error)
+	GiveUp(context.Context, *LostNodes) (*emptypb.Empty, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -119,7 +119,7 @@ func (UnimplementedPeerServer) Admit(context.Context, *Join) (*CatalogReply, err
 func (UnimplementedPeerServer) Inspect(context.Context, *emptypb.Empty) (*Inspection, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
-func (UnimplementedPeerServer) GiveUp(context.Context, *LostNode) (*emptypb.Empty, error) {
+func (UnimplementedPeerServer) GiveUp(context.Context, *LostNodes) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method GiveUp not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
@@ -198,7 +198,7 @@ func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Peer_GiveUp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LostNode)
+	in := new(LostNodes)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func _Peer_GiveUp_Handler(srv interface{}, ctx context.Context, dec func(interfa
 		FullMethod: Peer_GiveUp_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).GiveUp(ctx, req.(*LostNode))
+		return srv.(PeerServer).GiveUp(ctx, req.(*LostNodes))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/ledgerline/ledgerline/internal/budget"
+	"github.com/ledgerline/ledgerline/internal/node"
+)
+
+func nodeCommand() *cobra.Command {
+	var (
+		cfg      = node.Config{MemoryBytes: budget.DefaultMemory()}
+		file     string
+		cores    int
+		logLevel slog.Level
+		logJSON  bool
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Runs one node until SIGTERM or Ctrl-C, and then hands its leaderships over.
+
+Give every node the same --peers: the founders. They found the cluster once all
+of them are up, and any other node joins through them. A node that returns with
+an empty folder rejoins under its name, and copies its share from the others.
+
+A --config file is YAML with the flags' names as keys. Flags take precedence.`,
+		Example: `  ledgerline node --dir /var/lib/ledgerline
+  ledgerline node --config /etc/ledgerline/node.yaml`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := readFlags(cmd.Flags(), file); err != nil {
+				return err
+			}
+			cfg.Log = newLogger(logLevel, logJSON)
+			cfg.Fatal = func(err error) {
+				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "folder", cfg.Dir, "error", err)
+				os.Exit(1)
+			}
+			cfg.Lanes = cmp.Or(cfg.Lanes, cores)
+			// With a single thread, a compaction would hold up every request for a time slice.
+			runtime.GOMAXPROCS(max(cores, 2))
+			budget.PaceCollector(cfg.MemoryBytes)
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	hostname, _ := os.Hostname()
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&file, "config", "", "a YAML file of these flags")
+	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
+	f.StringVar(&cfg.Dir, "dir", "", "the folder for its data")
+	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
+	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
+	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC, from clients and other nodes")
+	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
+	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")
+	f.StringVar(&cfg.AdvertiseHTTP, "advertise-http", "", "where others reach --http, if that differs")
+	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
+	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
+	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for each core)")
+	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
+	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
+	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (0: the default)")
+	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (0: the default)")
+	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
+	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of text")
+	return cmd
+}
+
+func newLogger(level slog.Level, asJSON bool) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if asJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// readFlags sets, from a YAML file, the flags that the command line has not.
+func readFlags(flags *pflag.FlagSet, path string) error {
+	if path == "" {
+		return nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var settings map[string]any
+	if err := yaml.Unmarshal(text, &settings); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	for name, value := range settings {
+		if flags.Changed(name) {
+			continue
+		}
+		values, ok := value.([]any)
+		if !ok {
+			values = []any{value}
+		}
+		for _, v := range values {
+			if err := flags.Set(name, fmt.Sprint(v)); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+	}
+	return nil
+}
+
+// byteSize is a flag such as 512MiB or 2GB.
+type byteSize int64
+
+func (b *byteSize) Type() string { return "size" }
+
+func (b *byteSize) String() string {
+	if *b == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*b))
+}
+
+func (b *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	*b = byteSize(n)
+	return err
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/budget"
+)
+
+// Config says who a node is, where it lives and what it may use.
+type Config struct {
+	// Name outlives the store: a node that returns under it with an empty folder replaces the old one.
+	Name string
+	Zone string
+	Dir  string
+
+	// Listen and HTTP are the addresses to bind. Others reach them at Advertise
+	// and AdvertiseHTTP, which by default are the same.
+	Listen, HTTP             string
+	Advertise, AdvertiseHTTP string
+	// Peers are the founders' gRPC addresses. With none, a blank node founds a cluster alone.
+	Peers []string
+	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.
+	PeerProxy string
+
+	Lanes       int
+	MemoryBytes int64
+
+	// For these, zero is a default.
+	LogRetainBytes int64
+	AwayAfter      time.Duration
+	Silence        time.Duration
+	IndexRateLimit int
+
+	Log *slog.Logger
+	// Fatal is told when the disk fails, is full or is corrupt. It must not return.
+	Fatal func(error)
+}
+
+func (c *Config) check() error {
+	switch {
+	case c.Name == "":
+		return errors.New("a node needs a --name")
+	case c.Dir == "":
+		return errors.New("a node needs a folder: give --dir")
+	case c.Lanes < 1:
+		return errors.New("--lanes must be at least 1")
+	case c.MemoryBytes < budget.MinMemory:
+		return fmt.Errorf("--memory must be at least %d MiB", budget.MinMemory>>20)
+	case c.LogRetainBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.IndexRateLimit < 0:
+		return errors.New("sizes, times and rates cannot be negative")
+	}
+	for _, address := range c.Peers {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--peers: %w", err)
+		}
+	}
+	return nil
+}
+
+// port is a bound address, and the one by which others reach it.
+type port struct {
+	net.Listener
+	advertised string
+}
+
+// listen binds an address. If that is every interface, and nothing else is
+// advertised, others are told to use the host.
+func listen(flag, address, advertised, host string) (port, error) {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return port{}, fmt.Errorf("%w; stop what holds the port, or choose another with --%s", err, flag)
+	}
+	if bound := l.Addr().(*net.TCPAddr); advertised == "" {
+		if !bound.IP.IsUnspecified() {
+			host, _, _ = net.SplitHostPort(address)
+		}
+		advertised = net.JoinHostPort(host, fmt.Sprint(bound.Port))
+	}
+	return port{l, advertised}, nil
+}

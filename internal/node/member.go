@@ -1,0 +1,163 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/agent"
+	"github.com/ledgerline/ledgerline/internal/budget"
+	"github.com/ledgerline/ledgerline/internal/catalog"
+	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/server"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// live finds the node's place in a cluster, opens its storage and serves.
+func (n *node) live(ctx context.Context) (err error) {
+	place, err := n.place(ctx)
+	if err != nil {
+		return err
+	}
+	retain := cmp.Or(n.LogRetainBytes, budget.Log(n.MemoryBytes))
+	logs, err := raftlog.Open(raftlog.Config{FS: vfs.Default, Dir: n.folder.LogDir(), RetainBytes: retain})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, logs.Close()) }()
+	engine, err := pebblekv.Open(pebblekv.Config{
+		FS: vfs.Default, Dir: n.folder.DataDir(), MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, engine.Close()) }()
+
+	if n.folder.Blank() {
+		if err := n.folder.Join(place.Delta.Cluster, place.Node); err != nil {
+			return err
+		}
+		self := n.transport.Identity().CloneVT()
+		self.Cluster, self.Node.Id = place.Delta.Cluster, place.Node
+		n.transport.SetIdentity(self)
+	}
+	return n.serve(ctx, new(topology.View).Apply(place.Delta), logs, engine)
+}
+
+// place returns the node's id and its saved copy of the catalog.
+func (n *node) place(ctx context.Context) (*wire.CatalogReply, error) {
+	if n.folder.Blank() {
+		place, err := n.findCluster(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return place, n.folder.SaveView(place.Delta)
+	}
+	if _, _, err := n.greetPeers(ctx, firstLook); err != nil {
+		return nil, err
+	}
+	whole, err := n.folder.LoadView()
+	return &wire.CatalogReply{Node: n.folder.Node, Delta: whole}, err
+}
+
+func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Store, engine kv.Engine) error {
+	self := n.transport.Identity()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	h, err := host.New(host.Config{
+		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine,
+		Open: n.openShard, Network: n.transport, Silence: n.Silence, Log: n.Log, Fatal: n.Fatal,
+		Agent: func(env shard.AgentEnv) shard.Agent {
+			return agent.New(env, agent.Config{Node: self.Node, Run: self.Run, Save: n.saveView, Expelled: func() { end(errReplaced) }})
+		},
+	})
+	if err != nil {
+		return err
+	}
+	c, err := n.dialSelf(ctx, h)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	n.transport.Attach(h)
+	n.server.Attach(server.Backend{Host: h, Client: c, Pages: pages()})
+	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)
+
+	// The host outlives the context: it has to hand over, and to finish the last calls.
+	hosting, stopHost := context.WithCancel(context.Background())
+	var g errgroup.Group
+	g.Go(func() error {
+		err := h.Run(hosting)
+		end(err)
+		return err
+	})
+	g.Go(func() error {
+		if err := n.awaitPeers(ctx); err != nil {
+			end(err)
+		}
+		return nil
+	})
+	<-ctx.Done()
+	n.server.Withdraw()
+	if errors.Is(context.Cause(ctx), context.Canceled) {
+		n.Log.Info("handing over")
+		within(stopTimeout, h.HandOver)
+	}
+	within(stopTimeout, n.server.Stop)
+	stopHost()
+	if err := g.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+	switch kind {
+	case api.Shard_CATALOG:
+		return catalog.Open(space, state, catalog.Options{AwayAfter: n.AwayAfter})
+	}
+	n.Fatal(fmt.Errorf("shard %d is of kind %d, which this version of Ledgerline does not know", id, kind))
+	return nil
+}
+
+func (n *node) saveView(whole *api.Delta) error {
+	if err := n.folder.SaveView(whole); err != nil {
+		n.Fatal(fmt.Errorf("save the copy of the catalog: %w", err))
+	}
+	return nil
+}
+
+// dialSelf makes the client through which this node's unary and HTTP calls go.
+func (n *node) dialSelf(ctx context.Context, h *host.Host) (*client.Client, error) {
+	self := n.transport.Identity().Node
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if address == self.Address {
+			return new(net.Dialer).DialContext(ctx, "tcp", n.ownAddress)
+		}
+		return n.dialer.Dial(ctx, address)
+	}
+	return client.Dial(ctx, client.Config{
+		Addresses: []string{self.Address}, View: h.View,
+		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
+	})
+}
+
+// pages serves the HTTP paths that are not the API.
+func pages() http.Handler {
+	mux := http.NewServeMux()
+	return mux
+}

@@ -1,0 +1,117 @@
+// Package node makes a running process of the parts: it opens the folder and the
+// ports, founds or joins a cluster, and wires storage, host, shards, transport and
+// server together. Apart from founding, it decides nothing.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/folder"
+	"github.com/ledgerline/ledgerline/internal/server"
+	"github.com/ledgerline/ledgerline/internal/transport"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// stopTimeout bounds each step of a planned stop.
+const stopTimeout = 5 * time.Second
+
+// errReplaced ends a run whose store the cluster no longer wants.
+var errReplaced = errors.New("this store has been replaced")
+
+// node is one run of one store.
+type node struct {
+	Config
+	folder    *folder.Folder
+	dialer    *transport.Dialer
+	transport *transport.Transport
+	server    *server.Server
+	// ownAddress is where the gRPC port is bound.
+	ownAddress string
+}
+
+// Run runs a node until the context ends, and then stops it in good order.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	for {
+		if err := runStore(ctx, cfg); !errors.Is(err, errReplaced) {
+			return err
+		}
+	}
+}
+
+func runStore(ctx context.Context, cfg Config) error {
+	f, err := folder.Open(cfg.Dir, cfg.Name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	err = (&node{Config: cfg, folder: f}).run(ctx)
+	if errors.Is(err, errReplaced) {
+		aside, err := f.Retire()
+		if err != nil {
+			return err
+		}
+		cfg.Log.Warn("the cluster has replaced this store, so the node rejoins with an empty one", "old_store", aside)
+	}
+	return err
+}
+
+// run opens the ports, and keeps them open for as long as the node lives.
+func (n *node) run(ctx context.Context) error {
+	host, _ := os.Hostname()
+	grpcPort, err := listen("listen", n.Listen, n.Advertise, host)
+	if err != nil {
+		return err
+	}
+	defer grpcPort.Close()
+	host, _, _ = net.SplitHostPort(grpcPort.advertised)
+	httpPort, err := listen("http", n.HTTP, n.AdvertiseHTTP, host)
+	if err != nil {
+		return err
+	}
+	defer httpPort.Close()
+
+	n.ownAddress = grpcPort.Addr().String()
+	n.dialer = &transport.Dialer{Proxy: n.PeerProxy}
+	n.transport = transport.New(&wire.Identity{
+		Cluster:  n.folder.Cluster,
+		Run:      folder.RandomID(),
+		Founders: slices.Sorted(slices.Values(n.Peers)),
+		Node: &api.Node{
+			Id: n.folder.Node, Name: n.Name, Store: n.folder.Store, Zone: n.Zone,
+			Address: grpcPort.advertised, HttpAddress: httpPort.advertised,
+		},
+	}, n.dialer, n.Log)
+	defer n.transport.Close()
+	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, Log: n.Log})
+	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))
+
+	g, life := errgroup.WithContext(ctx)
+	g.Go(func() error { return n.server.Serve(grpcPort, httpPort) })
+	g.Go(func() error {
+		defer within(stopTimeout, n.server.Stop)
+		return n.live(life)
+	})
+	if err := g.Wait(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// within runs one step of stopping.
+func within(timeout time.Duration, step func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	step(ctx)
+}

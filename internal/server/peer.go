@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// peer serves wire.Peer.
+type peer struct {
+	wire.UnsafePeerServer
+	*Server
+}
+
+func (p peer) Identify(context.Context, *emptypb.Empty) (*wire.Identity, error) {
+	return p.Transport.Identity(), nil
+}
+
+func (p peer) Admit(ctx context.Context, req *wire.Join) (*wire.CatalogReply, error) {
+	b, err := p.attached()
+	if err != nil {
+		return nil, err
+	}
+	// A founder is in the catalog from the start, and must learn so from a copy:
+	// the catalog has no majority until enough founders have.
+	view := b.Host.View()
+	for _, node := range view.Nodes() {
+		if node.Store == req.Node.GetStore() && node.State != api.Node_REPLACED {
+			return &wire.CatalogReply{Node: node.Id, Delta: view.Whole()}, nil
+		}
+	}
+	return p.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: req}})
+}
+
+func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error) {
+	found := &wire.Inspection{Identity: p.Transport.Identity()}
+	if b := p.backend.Load(); b != nil {
+		reports, replicas := b.Host.Reports()
+		found.Reports, found.Replicas = reports, uint32(replicas)
+	}
+	return found, nil
+}
+
+func (p peer) GiveUp(_ context.Context, lost *wire.LostNodes) (*emptypb.Empty, error) {
+	b, err := p.attached()
+	if err != nil {
+		return nil, err
+	}
+	if lost.Cluster != b.Host.View().Cluster {
+		return nil, api.Errorf(api.Error_INVALID, "this node belongs to another cluster")
+	}
+	for _, node := range lost.Nodes {
+		p.Log.Warn("an operator has given up a node", "peer", node)
+		b.Host.GiveUp(node)
+	}
+	return &emptypb.Empty{}, nil
+}

@@ -15,8 +15,8 @@ import (
 
 const (
 	httpReadTimeout = 30 * time.Second
-	// httpWriteTimeout outlasts the longest call, and a CPU profile.
-	httpWriteTimeout = 3 * time.Minute
+	// httpWriteTimeout outlasts the longest call.
+	httpWriteTimeout = 11 * time.Minute
 	httpIdleTimeout  = 2 * time.Minute
 	maxHeaderBytes   = 64 << 10
 )
@@ -50,8 +50,13 @@ type gateway struct {
 	admin
 }
 
-func (g gateway) Status(ctx context.Context) (*api.StatusReply, error) {
-	return g.admin.Status(ctx, &api.StatusRequest{})
+// Catalog returns the whole catalog. If that is down, it returns this node's copy with the error.
+func (g gateway) Catalog(ctx context.Context) (*api.Delta, error) {
+	whole, err := g.admin.Catalog(ctx, &api.CatalogRequest{Fresh: true})
+	if err != nil {
+		whole, _ = g.admin.Catalog(ctx, &api.CatalogRequest{})
+	}
+	return whole, err
 }
 
 func (s *Server) attachedHandler(handler func(*Backend) http.Handler) http.HandlerFunc {

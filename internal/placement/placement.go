@@ -64,7 +64,7 @@ type node struct {
 	replicas, leaders int
 	// copies counts the copies under way that it sends or receives.
 	copies int
-	// partners counts the shards that it shares with each other node.
+	// partners counts how often each other node was chosen to go with it.
 	partners map[*node]int
 }
 
@@ -89,6 +89,8 @@ type group struct {
 	shards  []*shard
 	// By node index.
 	replicas, leaders []int32
+	// fairShare is what every node will get of a group that is being placed.
+	fairShare int32
 }
 
 // New starts a plan. The order of nodes and shards must not depend on chance.
@@ -159,14 +161,17 @@ func (p *Plan) addShard(id uint32, g *group) *shard {
 // one node that is up and not emptying, and uses fewer than three if it must.
 func (p *Plan) Place(first uint32, count int) []Shard {
 	g := p.addGroup(false)
+	each := min(Replicas, len(p.open))
+	g.fairShare = int32(count * each / len(p.open))
 	for i := range count {
 		s := p.addShard(first+uint32(i), g)
 		s.unborn, s.steady = true, true
-		for range min(Replicas, len(p.open)) {
+		for range each {
 			s.add(p.target(s, nil))
 		}
 		s.prefer(s.staying[0])
 	}
+	g.fairShare = 0
 	// Choosing one at a time can leave the last few shards a poor choice.
 	for {
 		if _, ok := p.levelReplicas(g); !ok {
@@ -192,6 +197,10 @@ func (p *Plan) target(s *shard, from *node) *node {
 	var lowest [3]int
 	for _, n := range p.open {
 		cost := [3]int{s.crowding(n, from), int(s.group.replicas[n.index]), n.replicas}
+		if s.group.replicas[n.index] < s.group.fairShare {
+			// Otherwise the heaviest nodes would always come last, and together.
+			cost[2] = 0
+		}
 		order := slices.Compare(cost[:], lowest[:])
 		if best != nil && order > 0 || slices.Contains(s.staying, n) || slices.Contains(s.leaving, n) {
 			continue
@@ -235,8 +244,11 @@ func (s *shard) crowding(n, from *node) (count int) {
 }
 
 func (s *shard) add(n *node) {
-	s.count(n, 1)
+	for _, earlier := range s.staying {
+		earlier.partners[n]++
+	}
 	s.staying = append(s.staying, n)
+	s.count(n, 1)
 }
 
 func (s *shard) remove(n *node) {
@@ -247,14 +259,9 @@ func (s *shard) remove(n *node) {
 func (s *shard) count(n *node, by int) {
 	s.group.replicas[n.index] += int32(by)
 	if s.group.catalog {
-		n.replicas += by * catalogWeight
-	} else {
-		n.replicas += by
+		by *= catalogWeight
 	}
-	for _, other := range s.staying {
-		n.partners[other] += by
-		other.partners[n] += by
-	}
+	n.replicas += by
 }
 
 func (s *shard) prefer(n *node) {

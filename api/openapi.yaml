@@ -1,0 +1,385 @@
+openapi: 3.1.0
+info:
+  title: Ledgerline
+  version: "1"
+  description: >
+    A sharded record store with global secondary indexes. Any node takes any
+    request. Numbers keep all their digits, and {"$bytes": "base64"} stands for
+    bytes. docs/api.md explains the rest.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://localhost:7101
+
+paths:
+  /v1/tables/{table}/put:
+    parameters: &table
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/timeout_ms"
+    post:
+      operationId: put
+      summary: Create or replace a record
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Put"}}}}
+      responses: &written
+        "200": {description: The write is committed, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/update:
+    parameters: *table
+    post:
+      operationId: update
+      summary: Set and remove fields of a record
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Update"}}}}
+      responses: *written
+  /v1/tables/{table}/delete:
+    parameters: *table
+    post:
+      operationId: delete
+      summary: Delete a record
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Delete"}}}}
+      responses: *written
+  /v1/tables/{table}/get:
+    parameters: *table
+    post:
+      operationId: get
+      summary: Read a record by its key
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Get"}}}}
+      responses:
+        "200": {description: The record, content: {application/json: {schema: {$ref: "#/components/schemas/Row"}}}}
+        default: *error
+  /v1/tables/{table}/scan:
+    parameters: *table
+    post:
+      operationId: scan
+      summary: Read a page of a table
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Scan"}}}}
+      responses: &page
+        "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: *error
+  /v1/tables/{table}/indexes/{index}/query:
+    parameters: &index
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/index"
+      - $ref: "#/components/parameters/timeout_ms"
+    post:
+      operationId: query
+      summary: Read a page of an index
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+      responses: *page
+
+  /v1/tables:
+    parameters: &cluster
+      - $ref: "#/components/parameters/timeout_ms"
+    get:
+      operationId: listTables
+      summary: List the tables
+      responses:
+        "200": {description: The tables, content: {application/json: {schema: {$ref: "#/components/schemas/Tables"}}}}
+        default: *error
+  /v1/tables/{table}:
+    parameters: *table
+    put:
+      operationId: createTable
+      summary: Create a table, and wait until it serves
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateTable"}}}}
+      responses: &oneTable
+        "200": {description: The table, content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}}
+        default: *error
+    get:
+      operationId: getTable
+      summary: Describe a table
+      responses: *oneTable
+    delete:
+      operationId: dropTable
+      summary: Drop a table, with its records and indexes
+      responses: &done
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: *error
+  /v1/tables/{table}/indexes:
+    parameters: *table
+    get:
+      operationId: listIndexes
+      summary: List a table's indexes
+      responses:
+        "200": {description: The indexes, content: {application/json: {schema: {$ref: "#/components/schemas/Indexes"}}}}
+        default: *error
+  /v1/tables/{table}/indexes/{index}:
+    parameters: *index
+    put:
+      operationId: createIndex
+      summary: Start to build an index
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateIndex"}}}}
+      responses: &oneIndex
+        "200": {description: The index, content: {application/json: {schema: {$ref: "#/components/schemas/Index"}}}}
+        default: *error
+    get:
+      operationId: getIndex
+      summary: Describe an index, with its progress and lag
+      responses: *oneIndex
+    delete:
+      operationId: dropIndex
+      summary: Drop an index, or cancel its build
+      responses: *done
+  /v1/tables/{table}/indexes/{index}/pause:
+    parameters: *index
+    post: {operationId: pauseBuild, summary: Pause a build, responses: *done}
+  /v1/tables/{table}/indexes/{index}/resume:
+    parameters: *index
+    post: {operationId: resumeBuild, summary: Resume a build, responses: *done}
+  /v1/tables/{table}/indexes/{index}/spread:
+    parameters: *index
+    post:
+      operationId: spread
+      summary: Spread a hot value over several shards
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeclareSpread"}}}}
+      responses: *done
+  /v1/status:
+    parameters: *cluster
+    get:
+      operationId: status
+      summary: Describe the nodes, the shards and what is unhealthy
+      responses:
+        "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: *error
+
+components:
+  parameters:
+    table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: orders}
+    index: {name: index, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: open}
+    timeout_ms: {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4294967295}}
+
+  responses:
+    Error:
+      description: Unless the code is outcome_unknown, this call wrote nothing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$"}
+    FieldName: {type: string, minLength: 1, maxLength: 255}
+    Record: {type: object, description: At most 400 KB and 32 levels deep.}
+    Key:
+      type: object
+      minProperties: 1
+      additionalProperties: {type: [boolean, number, string, object], description: An object must stand for bytes.}
+    Count: {type: [integer, "null"], minimum: 0, maximum: 4294967295, description: 0 asks for the default.}
+    Shards: {type: [integer, "null"], minimum: 1, maximum: 4096}
+    Version: {type: integer, minimum: 0}
+    Lag: {type: [integer, "null"], minimum: 0, description: How long a new match may have been missing; null if unknown.}
+
+    Put:
+      type: object
+      additionalProperties: false
+      required: [record]
+      properties:
+        record: {$ref: "#/components/schemas/Record"}
+        if_version: &if_version {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615}
+        if_absent: &flag {type: [boolean, "null"]}
+        request_id: &request_id {type: [string, "null"], maxLength: 128, description: Under one id a write takes effect once.}
+        retry: &retry {type: [boolean, "null"], description: An earlier try under this request_id may have arrived.}
+        timeout_ms: &count {$ref: "#/components/schemas/Count"}
+      examples:
+        - record: {id: 1, merchant_id: 4, created_at: 1700, status: open, total: 19.9}
+    Update:
+      type: object
+      additionalProperties: false
+      required: [key]
+      properties:
+        key: &key {$ref: "#/components/schemas/Key"}
+        set: &optionalObject {type: [object, "null"]}
+        remove: {type: [array, "null"], maxItems: 1000, items: {type: string}}
+        if_version: *if_version
+        if_absent: *flag
+        request_id: *request_id
+        retry: *retry
+        timeout_ms: *count
+      examples:
+        - {key: {id: 1}, set: {total: 21}, remove: [note]}
+    Delete:
+      type: object
+      additionalProperties: false
+      required: [key]
+      properties: {key: *key, if_version: *if_version, if_absent: *flag, request_id: *request_id, retry: *retry, timeout_ms: *count}
+      examples:
+        - key: {id: 2}
+    Get:
+      type: object
+      additionalProperties: false
+      required: [key]
+      properties: {key: *key, timeout_ms: *count}
+      examples:
+        - key: {id: 1}
+    Scan:
+      type: object
+      additionalProperties: false
+      properties:
+        limit: *count
+        cursor: &cursor {type: [string, "null"], description: From the page before.}
+        timeout_ms: *count
+    Query:
+      type: object
+      additionalProperties: false
+      required: [match]
+      properties:
+        match: *key
+        range:
+          type: [object, "null"]
+          description: Each end gives the first one or more sort fields.
+          additionalProperties: false
+          properties: {gt: *optionalObject, gte: *optionalObject, lt: *optionalObject, lte: *optionalObject}
+        filter: {type: [array, "null"], maxItems: 32, items: {$ref: "#/components/schemas/Condition"}}
+        order: {enum: [asc, desc, null]}
+        limit: *count
+        cursor: *cursor
+        tokens: {type: [array, "null"], items: {type: string}, description: The page reflects the writes that returned these.}
+        full: *flag
+        timeout_ms: *count
+      examples:
+        - {match: {merchant_id: 4}, order: desc, limit: 50}
+        - {match: {merchant_id: 4}, range: {gte: {created_at: 1000}}, filter: [{field: total, op: gt, value: 10}], full: true}
+    Condition:
+      type: object
+      additionalProperties: false
+      required: [field, op, value]
+      properties:
+        field: {type: string}
+        op: {enum: [eq, ne, lt, lte, gt, gte]}
+        value: {type: [boolean, number, string, object, "null"]}
+    CreateTable:
+      type: object
+      additionalProperties: false
+      required: [key]
+      properties:
+        key: &fields {type: array, minItems: 1, maxItems: 8, uniqueItems: true, items: &field {$ref: "#/components/schemas/FieldName"}}
+        shards: &shards {$ref: "#/components/schemas/Shards"}
+        timeout_ms: *count
+      examples:
+        - {key: [id], shards: 4}
+    CreateIndex:
+      type: object
+      additionalProperties: false
+      required: [partition]
+      properties:
+        <<: &definition
+          partition: *fields
+          sort: {type: [array, "null"], maxItems: 8, uniqueItems: true, items: *field}
+          where: {type: [object, "null"], maxProperties: 8}
+          include: {type: [array, "null"], maxItems: 64, uniqueItems: true, items: *field}
+          unique: *flag
+          case_insensitive: *flag
+          no_spreading: *flag
+          check_on_read: *flag
+          shards: *shards
+        timeout_ms: *count
+      examples:
+        - {partition: [merchant_id], sort: [created_at], where: {status: open}, include: [total], shards: 4}
+    DeclareSpread:
+      type: object
+      additionalProperties: false
+      required: [match, width]
+      properties: {match: *key, width: {type: integer, minimum: 1, maximum: 4096}, timeout_ms: *count}
+      examples:
+        - {match: {merchant_id: 4}, width: 2}
+
+    Written:
+      type: object
+      required: [version, token]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        token: {type: string}
+        record: {$ref: "#/components/schemas/Record", description: After an update.}
+    Row:
+      type: object
+      required: [record]
+      properties:
+        record: {$ref: "#/components/schemas/Record"}
+        version: {$ref: "#/components/schemas/Version", description: If the record is whole.}
+    Page:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        cursor: {type: string, minLength: 1, description: Absent on the last page.}
+        lag_ms: {$ref: "#/components/schemas/Lag", description: In every page of an index.}
+    Table:
+      type: object
+      required: [name, key, shards, indexes]
+      properties:
+        name: &name {$ref: "#/components/schemas/Name"}
+        key: *fields
+        shards: *shards
+        indexes: {type: array, items: *name}
+    Tables:
+      type: object
+      required: [tables]
+      properties:
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+    Index:
+      type: object
+      required: [name, table, partition, sort, where, include, unique, shards, state, progress, lag_ms]
+      properties:
+        <<: *definition
+        name: *name
+        table: *name
+        state: {enum: [building, ready, failed]}
+        progress: {type: number, minimum: 0, maximum: 1}
+        lag_ms: {$ref: "#/components/schemas/Lag"}
+        paused: {type: boolean}
+        rows_scanned: &integer {type: integer, minimum: 0}
+        rows_total: *integer
+        intents: *integer
+        spreads: {type: array, items: {type: object, required: [match, width], properties: {match: *key, width: *integer}}}
+        failure: {type: string}
+        duplicates: {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
+    Indexes:
+      type: object
+      required: [indexes]
+      properties:
+        indexes: &indexes {type: array, items: {$ref: "#/components/schemas/Index"}}
+    Status:
+      type: object
+      required: [cluster, catalog_up, problems, nodes, indexes, shards]
+      properties:
+        cluster: {type: string}
+        catalog_up: {type: boolean}
+        problems: {type: array, items: {type: string}, description: Empty when all is well.}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        indexes: *indexes
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    Node:
+      type: object
+      required: [id, name, grpc, http, zone, state, up, replicas, leaders]
+      properties:
+        id: *integer
+        name: {type: string}
+        grpc: {type: string}
+        http: {type: string}
+        zone: {type: string}
+        state: {enum: [active, draining, away, replaced]}
+        up: {type: boolean}
+        replicas: *integer
+        leaders: *integer
+    Shard:
+      type: object
+      description: Nodes are named by their ids.
+      required: [id, kind, nodes, healthy_replicas]
+      properties:
+        id: *integer
+        kind: {enum: [catalog, base, index]}
+        table: *name
+        index: *name
+        nodes: {type: array, items: *integer}
+        leader: *integer
+        healthy_replicas: *integer
+        waiting_for: {type: array, items: *integer}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              enum: [invalid, unauthenticated, forbidden, not_found, duplicate, condition_failed, overloaded,
+                not_current, index_not_ready, unavailable, outcome_unknown]
+            message: {type: string, minLength: 1}
+            retry_after_ms: *integer
+            lag_ms: *integer

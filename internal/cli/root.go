@@ -27,6 +27,7 @@ func Main() int {
 }
 
 func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "ledgerline",
 		Short:         "A sharded record store with global secondary indexes",
@@ -34,11 +35,27 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addGroup(root, "Run a cluster:",
+		demoCommand(),
 		devCommand(),
 		nodeCommand(),
 	)
-	addGroup(root, "Use a cluster:") // status, table, index, get, put, query, ...
-
+	addGroup(root, "Look after a cluster:",
+		statusCommand(),
+		tableCommand(),
+		indexCommand(),
+		drainCommand(),
+		giveUpCommand(),
+	)
+	addGroup(root, "Read and write records:",
+		getCommand(),
+		putCommand(),
+		updateCommand(),
+		deleteCommand(),
+		scanCommand(),
+		queryCommand(),
+		importCommand(),
+		exportCommand(),
+	)
 	addGroup(root, "Measure and test:") // bench, chaos
 
 	return root

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ledgerline/ledgerline/client"
+)
+
+type account struct {
+	ID    string `json:"id"`
+	Email string `json:"email"`
+	Name  string `json:"name"`
+}
+
+type order struct {
+	ID        string    `json:"id"`
+	Merchant  string    `json:"merchant"`
+	Status    string    `json:"status"`
+	CreatedAt time.Time `json:"created_at"`
+	Total     int       `json:"total"`
+}
+
+type shop struct{ db *client.Client }
+
+func (s shop) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST /signup", s.page(signUp))
+	mux.Handle("POST /login", s.page(logIn))
+	mux.Handle("POST /merchants/{merchant}/orders", s.page(placeOrder))
+	mux.Handle("GET /merchants/{merchant}/orders", s.page(openOrders))
+	mux.Handle("POST /orders/{id}/close", s.page(closeOrder))
+	return mux
+}
+
+// signUp needs no check beforehand: of all who race for an email, one gets it.
+func signUp(db *client.Session, r *http.Request) (any, error) {
+	a := account{ID: rand.Text(), Email: r.FormValue("email"), Name: r.FormValue("name")}
+	_, err := db.Table("shop_accounts").Put(r.Context(), a, client.IfAbsent())
+	return a, err
+}
+
+func logIn(db *client.Session, r *http.Request) (any, error) {
+	var a account
+	_, err := db.Table("shop_accounts").Index("by_email").Lookup(r.Context(), client.Fields{"email": r.FormValue("email")}, &a)
+	return a, err
+}
+
+func placeOrder(db *client.Session, r *http.Request) (any, error) {
+	total, err := strconv.Atoi(r.FormValue("total"))
+	if err != nil {
+		return nil, errors.Join(client.ErrInvalid, errors.New("the total must be a number of cents"))
+	}
+	o := order{ID: rand.Text(), Merchant: r.PathValue("merchant"), Status: "open", CreatedAt: time.Now(), Total: total}
+	_, err = db.Table("shop_orders").Put(r.Context(), o)
+	return o, err
+}
+
+func closeOrder(db *client.Session, r *http.Request) (any, error) {
+	commit, err := db.Table("shop_orders").Update(r.Context(), client.Fields{"id": r.PathValue("id")}, client.Fields{"status": "closed"})
+	return commit.Record, err
+}
+
+// openOrders never shows a closed order, and always shows this visitor's new ones.
+func openOrders(db *client.Session, r *http.Request) (any, error) {
+	page, err := db.Table("shop_orders").Index("open_by_merchant").Page(r.Context(), client.Query{
+		Match: client.Fields{"merchant": r.PathValue("merchant")}, Descending: true, Limit: 50, Cursor: r.FormValue("cursor"),
+	})
+	if err != nil {
+		return nil, err
+	}
+	orders, err := client.Decode[order](page.Rows)
+	return map[string]any{"orders": orders, "cursor": page.Cursor}, err
+}
+
+// page gives each visitor a session, which travels in a cookie. So any of the
+// shop's servers shows them their own writes.
+func (s shop) page(serve func(*client.Session, *http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		session := s.db.Session()
+		if cookie, err := r.Cookie("writes"); err == nil {
+			_ = session.Add(cookie.Value) // A damaged cookie is as good as none.
+		}
+		result, err := serve(session, r)
+		switch {
+		case errors.Is(err, client.ErrDuplicate):
+			http.Error(w, "That email is taken.", http.StatusConflict)
+		case errors.Is(err, client.ErrNotFound):
+			http.NotFound(w, r)
+		case errors.Is(err, client.ErrInvalid):
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		default:
+			http.SetCookie(w, &http.Cookie{Name: "writes", Value: session.Token(), Path: "/", HttpOnly: true})
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(result)
+		}
+	}
+}

@@ -1,0 +1,256 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/describe"
+	"github.com/ledgerline/ledgerline/internal/progress"
+)
+
+func indexCommand() *cobra.Command {
+	return group("index", "Build, inspect and drop indexes",
+		indexCreateCommand(), indexListCommand(), indexShowCommand(), indexSpreadCommand(),
+		indexAlterCommand("drop", "Delete an index, or cancel its build", "Dropped index %s/%s.", func(name *api.IndexName) *api.AlterRequest {
+			return &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}}
+		}),
+		indexAlterCommand("pause", "Pause the scan of a build", "Paused the build of %s/%s.", func(name *api.IndexName) *api.AlterRequest {
+			return &api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: name}}
+		}),
+		indexAlterCommand("resume", "Let a paused build go on", "Resumed the build of %s/%s.", func(name *api.IndexName) *api.AlterRequest {
+			return &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: name}}
+		}),
+	)
+}
+
+func indexCreateCommand() *cobra.Command {
+	var spec client.IndexSpec
+	cmd := &cobra.Command{
+		Use:   "create TABLE INDEX --partition FIELDS",
+		Short: "Build an index while writes go on",
+		Long: `Starts a build and shows its progress until the index is ready. The build belongs
+to the cluster: it goes on after Ctrl-C, and the same command watches it again.
+A unique index over duplicates fails, and lists them.`,
+		Example: `  ledgerline index create accounts by_email --partition email --unique --case-insensitive
+  ledgerline index create orders open_by_merchant --partition merchant_id \
+      --sort created_at --where status=open --include buyer_id,total`,
+		Args: argsFrom(2, 2),
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&spec.Partition, "partition", nil, "the fields that every query gives a value for")
+	flags.StringSliceVar(&spec.Sort, "sort", nil, "the fields that order the rows of one value")
+	where := flags.StringArray("where", nil, "admit only records with this NAME=VALUE (may be repeated)")
+	flags.StringSliceVar(&spec.Include, "include", nil, "more fields for the rows to carry")
+	flags.BoolVar(&spec.Unique, "unique", false, "refuse writes that would give two records the same value")
+	flags.BoolVar(&spec.CaseInsensitive, "case-insensitive", false, "compare text in the partition fields without regard to case")
+	flags.BoolVar(&spec.NoSpreading, "no-spreading", false, "keep each value on one shard, however hot it gets")
+	flags.BoolVar(&spec.CheckOnRead, "check-on-read", false, "check each row against its record: cheaper writes, dearer queries")
+	flags.IntVar(&spec.Shards, "shards", 0, "how many shards it has, for good (0 lets the cluster choose)")
+	noWait := flags.Bool("no-wait", false, "return once the build has started")
+	_ = cmd.MarkFlagRequired("partition")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
+		if spec.Where, err = r.fields(*where); err != nil {
+			return err
+		}
+		if err := r.Table(args[0]).Index(args[1]).Create(ctx, spec); err != nil {
+			return err
+		}
+		if *noWait {
+			return r.showIndex(ctx, args[0], args[1])
+		}
+		return r.watchBuild(ctx, args[0], args[1])
+	})
+}
+
+func (r *remote) watchBuild(ctx context.Context, tableName, name string) error {
+	table, err := r.tableNamed(ctx, tableName)
+	if err != nil {
+		return err
+	}
+	var index describe.Index
+	began, bar := time.Now(), progress.New(r.notes, "Building "+name, "rows")
+	failure := r.Table(tableName).Index(name).AwaitReady(ctx, func(status *api.IndexStatusReply) {
+		if index = describe.NewIndex(table, status); index.RowsTotal > 0 {
+			bar.Set(int64(index.RowsScanned), int64(index.RowsTotal))
+		}
+	})
+	bar.Clear()
+	if failure != nil && index.State != "failed" {
+		return failure
+	}
+	return errors.Join(failure, r.show(index, func() {
+		if failure == nil {
+			r.say("Index %s/%s is ready, after %s.", tableName, name, time.Since(began).Round(10*time.Millisecond))
+		} else if len(index.Duplicates) > 0 {
+			r.duplicates(index.Duplicates)
+			r.say("\nMend these records, and create the index again.")
+		}
+	}))
+}
+
+func indexListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list [TABLE]",
+		Short:   "List the indexes, with their state and lag",
+		Example: "  ledgerline index list\n  ledgerline index list orders",
+		Args:    argsFrom(0, 1),
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		tables := r.view(ctx).Tables()
+		if len(args) == 1 {
+			table, err := r.tableNamed(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			tables = []*api.Table{table}
+		}
+		var indexes []describe.Index
+		for _, table := range tables {
+			for _, index := range describe.NamedIndexes(table) {
+				status, err := r.Table(table.Name).Index(index.Name).Status(ctx)
+				if table.Dropping || errors.Is(err, client.ErrNotFound) {
+					continue
+				} else if err != nil {
+					return err
+				}
+				indexes = append(indexes, describe.NewIndex(table, status))
+			}
+		}
+		return r.show(map[string]any{"indexes": indexes}, func() { r.indexes(indexes) })
+	})
+}
+
+func indexShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "show TABLE INDEX",
+		Aliases: []string{"status"},
+		Short:   "Show an index's definition, state, lag and spread values",
+		Example: "  ledgerline index show orders open_by_merchant",
+		Args:    argsFrom(2, 2),
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error { return r.showIndex(ctx, args[0], args[1]) })
+}
+
+func (r *remote) showIndex(ctx context.Context, tableName, name string) error {
+	table, err := r.tableNamed(ctx, tableName)
+	if err != nil {
+		return err
+	}
+	status, err := r.Table(tableName).Index(name).Status(ctx)
+	if err != nil {
+		return err
+	}
+	index := describe.NewIndex(table, status)
+	return r.show(index, func() { r.index(index) })
+}
+
+func indexSpreadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "spread TABLE INDEX FIELDS... --width N",
+		Short: "Spread a value that is about to get hot over several shards",
+		Long: `Hot values are spread automatically, but rows that a value has by then stay where
+they are. Declaring it beforehand avoids that. A spread never narrows.
+
+` + fieldsHelp,
+		Example: "  ledgerline index spread orders by_status status=open --width 16",
+		Args:    argsFrom(3, anyNumber),
+	}
+	width := cmd.Flags().Uint32("width", 0, "over how many shards")
+	_ = cmd.MarkFlagRequired("width")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		match, err := r.fields(args[2:])
+		if err != nil {
+			return err
+		}
+		spread := &api.DeclareSpread{Name: &api.IndexName{Table: args[0], Index: args[1]}, Match: match, Width: *width}
+		return r.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_Spread{Spread: spread}}, "%s is spread over at least %d shards.", match, *width)
+	})
+}
+
+func indexAlterCommand(verb, short, done string, request func(*api.IndexName) *api.AlterRequest) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " TABLE INDEX", Short: short, Example: "  ledgerline index " + verb + " orders by_status", Args: argsFrom(2, 2)}
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		return r.alter(ctx, request(&api.IndexName{Table: args[0], Index: args[1]}), done, args[0], args[1])
+	})
+}
+
+func (p printer) indexes(indexes []describe.Index) {
+	rows := [][]any{{"TABLE", "INDEX", "PARTITION", "SORT", "SHARDS", "STATE", "LAG"}}
+	for _, x := range indexes {
+		partition := list(x.Partition)
+		if x.Unique {
+			partition += " (unique)"
+		}
+		rows = append(rows, []any{x.Table, x.Name, partition, list(x.Sort), *x.Shards, indexState(x), lag(x.LagMS)})
+	}
+	p.grid(rows)
+}
+
+func (p printer) index(x describe.Index) {
+	var options []string
+	for _, option := range []struct {
+		set  bool
+		name string
+	}{{x.Unique, "unique"}, {x.CaseInsensitive, "case-insensitive"}, {x.NoSpreading, "no-spreading"}, {x.CheckOnRead, "check-on-read"}} {
+		if option.set {
+			options = append(options, option.name)
+		}
+	}
+	var where []string
+	for name, value := range x.Where.All() {
+		where = append(where, plain(string(name))+"="+cell(value))
+	}
+	rows := [][]any{
+		{"index", x.Table + "/" + x.Name}, {"partition", list(x.Partition)}, {"sort", list(x.Sort)}, {"where", list(where)},
+		{"include", list(x.Include)}, {"options", list(options)}, {"shards", *x.Shards},
+		{"state", indexState(x)}, {"lag", lag(x.LagMS)}, {"intents", x.Intents},
+	}
+	switch x.State {
+	case "building":
+		rows = append(rows, []any{"scanned", humanize.Comma(int64(x.RowsScanned)) + " of " + humanize.Comma(int64(x.RowsTotal)) + " rows"})
+	case "failed":
+		rows = append(rows, []any{"failure", x.Failure})
+	}
+	p.grid(rows)
+	if len(x.Spreads) > 0 {
+		rows = [][]any{{"SPREAD VALUE", "WIDTH"}}
+		for _, spread := range x.Spreads {
+			rows = append(rows, []any{plain(spread.Match.String()), spread.Width})
+		}
+		p.say("")
+		p.grid(rows)
+	}
+	if len(x.Duplicates) > 0 {
+		p.say("")
+		p.duplicates(x.Duplicates)
+	}
+}
+
+func (p printer) duplicates(duplicates []describe.Duplicate) {
+	rows := [][]any{{"DUPLICATE VALUE", "RECORDS"}}
+	for _, d := range duplicates {
+		var keys []string
+		for _, key := range d.Keys {
+			keys = append(keys, plain(key.String()))
+		}
+		rows = append(rows, []any{plain(d.Match.String()), list(keys)})
+	}
+	p.grid(rows)
+}
+
+func indexState(x describe.Index) string {
+	switch {
+	case x.State != "building":
+		return x.State
+	case x.Paused:
+		return fmt.Sprintf("paused at %d%%", int(100*x.Progress))
+	}
+	return fmt.Sprintf("building, %d%%", int(100*x.Progress))
+}

@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// defaultRows fits a screen.
+const defaultRows = 20
+
+// row and page are the JSON of reads.
+type row struct {
+	Record  record.Doc `json:"record"`
+	Version uint64     `json:"version,omitzero"`
+}
+
+type page struct {
+	Rows   []row  `json:"rows"`
+	Cursor string `json:"cursor,omitzero"`
+}
+
+func newPage(from client.Page) page {
+	shown := page{Cursor: from.Cursor}
+	for _, r := range from.Rows {
+		shown.Rows = append(shown.Rows, row(r))
+	}
+	return shown
+}
+
+func getCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "get TABLE KEY...",
+		Short:   "Read a record by its key",
+		Long:    "Prints a record as it is now.\n\n" + fieldsHelp,
+		Example: "  ledgerline get accounts id=1\n  ledgerline get accounts '{\"id\": 1}' --json",
+		Args:    argsFrom(2, anyNumber),
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		key, err := r.fields(args[1:])
+		if err != nil {
+			return err
+		}
+		reply, err := r.Get(ctx, &api.GetRequest{Table: args[0], Key: key})
+		if err != nil {
+			return err
+		}
+		return r.show(row{reply.Record, reply.Version}, func() {
+			r.record(reply.Record)
+			r.say("(version %d)", reply.Version)
+		})
+	})
+}
+
+func scanCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "scan TABLE",
+		Short:   "Page through a table",
+		Long:    "Prints one page of a table's records, in no order that means anything.\nFor all of them, see `ledgerline export`.",
+		Example: "  ledgerline scan accounts --limit 5",
+		Args:    argsFrom(1, 1),
+	}
+	limit := cmd.Flags().Uint32("limit", defaultRows, "the size of the page, 1000 at most")
+	cursor := cmd.Flags().String("cursor", "", "go on after the page that gave this")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		after, err := base64.RawURLEncoding.DecodeString(*cursor)
+		if err != nil {
+			return errors.New("the cursor is damaged: pass it on exactly as the last page printed it")
+		}
+		reply, err := r.Scan(ctx, &api.ScanRequest{Table: args[0], Limit: *limit, Cursor: after})
+		if err != nil {
+			return err
+		}
+		result := client.Page{Cursor: base64.RawURLEncoding.EncodeToString(reply.Cursor)}
+		for i, doc := range reply.Records {
+			result.Rows = append(result.Rows, client.Row{Record: doc, Version: reply.Versions[i]})
+		}
+		return r.show(newPage(result), func() { r.page(result, "") })
+	})
+}
+
+func queryCommand() *cobra.Command {
+	var q client.Query
+	cmd := &cobra.Command{
+		Use:   "query TABLE INDEX FIELDS...",
+		Short: "Find records through an index",
+		Long:  "Prints one page of the rows that have the given partition fields.\n\n" + fieldsHelp,
+		Example: `  ledgerline query accounts by_email email=ada@example.com
+  ledgerline query orders open_by_merchant merchant_id=4 --desc --limit 50
+  ledgerline query orders open_by_merchant merchant_id=4 --from created_at=1700000000 --filter 'total>=100'`,
+		Args: argsFrom(3, anyNumber),
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&q.Descending, "desc", false, "start with the highest sort fields")
+	flags.IntVar(&q.Limit, "limit", defaultRows, "the size of the page, 1000 at most")
+	flags.StringVar(&q.Cursor, "cursor", "", "go on after the page that gave this")
+	flags.StringArrayVar(&q.Tokens, "token", nil, "reflect the write that gave this (may be repeated)")
+	flags.BoolVar(&q.Full, "full", false, "print whole records, not only the fields that the index keeps")
+	filter := flags.StringArray("filter", nil, "keep only rows that meet a comparison with = != < <= > or >= (may be repeated)")
+	from := flags.StringArray("from", nil, "the lowest sort fields, as NAME=VALUE")
+	after := flags.StringArray("after", nil, "the same, but leaving those out")
+	to := flags.StringArray("to", nil, "the highest sort fields, as NAME=VALUE")
+	before := flags.StringArray("before", nil, "the same, but leaving those out")
+	cmd.MarkFlagsMutuallyExclusive("from", "after")
+	cmd.MarkFlagsMutuallyExclusive("to", "before")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
+		if q.Match, err = r.fields(args[2:]); err != nil {
+			return err
+		}
+		if q.Lower, err = r.bound(*from, *after); err != nil {
+			return err
+		}
+		if q.Upper, err = r.bound(*to, *before); err != nil {
+			return err
+		}
+		for _, text := range *filter {
+			condition, err := parseCondition(text)
+			if err != nil {
+				return err
+			}
+			q.Filter = append(q.Filter, condition)
+		}
+		result, err := r.Table(args[0]).Index(args[1]).Page(ctx, q)
+		if err != nil {
+			return err
+		}
+		var lagMS *uint32
+		if result.LagKnown {
+			lagMS = new(uint32(result.Lag.Milliseconds()))
+		}
+		return r.show(struct {
+			page
+			LagMS *uint32 `json:"lag_ms"`
+		}{newPage(result), lagMS}, func() { r.page(result, ", lag "+lag(lagMS)) })
+	})
+}
+
+func (r *remote) bound(inclusive, exclusive []string) (client.Bound, error) {
+	if len(inclusive)+len(exclusive) == 0 {
+		return client.Bound{}, nil
+	}
+	fields, err := r.fields(append(inclusive, exclusive...))
+	return client.Bound{Fields: fields, Exclusive: len(exclusive) > 0}, err
+}
+
+func (p printer) page(page client.Page, remark string) {
+	p.records(page.Rows)
+	if page.Cursor != "" {
+		remark += fmt.Sprintf("; for more, add --cursor %s", page.Cursor)
+	}
+	p.say("(%s%s)", english.Plural(len(page.Rows), "row", ""), remark)
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+const (
+	addressVariable = "LEDGERLINE_ADDR"
+	// localAddresses are the first three nodes of `ledgerline dev` and `ledgerline demo`.
+	localAddresses = "127.0.0.1:7100,127.0.0.1:7102,127.0.0.1:7104"
+	// maxDialTime is short because a cluster that is there answers at once.
+	maxDialTime = 2 * time.Second
+)
+
+// remote is what a command that uses a cluster works with.
+type remote struct {
+	*client.Client
+	printer
+	in io.Reader
+	// notes takes what is for people even when the output is for a script.
+	notes io.Writer
+}
+
+// withRemote gives a command the flags that reach a cluster, and runs it connected.
+func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
+	flags := cmd.Flags()
+	addresses := flags.String("addr", cmp.Or(os.Getenv(addressVariable), localAddresses), "gRPC addresses of some nodes, or set "+addressVariable)
+	timeout := flags.Duration("timeout", 5*time.Second, "how long one request may take")
+	asJSON := flags.Bool("json", false, "print JSON, as the HTTP API does")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), max(maxDialTime, *timeout/3))
+		defer cancel()
+		c, err := client.Dial(ctx, client.Config{Addresses: strings.Split(*addresses, ","), Timeout: *timeout})
+		if err != nil {
+			return fmt.Errorf("%w\nName a node with --addr, or start a cluster with `ledgerline dev`", err)
+		}
+		defer c.Close()
+		return run(cmd.Context(), &remote{c, printer{cmd.OutOrStdout(), *asJSON}, cmd.InOrStdin(), cmd.ErrOrStderr()}, args)
+	}
+	return cmd
+}
+
+// view returns the catalog, or a node's copy of it while it is down.
+func (r *remote) view(ctx context.Context) *topology.View {
+	whole, _ := r.Catalog(ctx)
+	return new(topology.View).Apply(whole)
+}
+
+func (r *remote) tableNamed(ctx context.Context, name string) (*api.Table, error) {
+	if table := r.view(ctx).TableNamed(name); table != nil {
+		return table, nil
+	}
+	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table %q; `ledgerline table list` shows those that there are", name)
+}
+
+// alter changes the catalog, and says so.
+func (r *remote) alter(ctx context.Context, req *api.AlterRequest, format string, args ...any) error {
+	if _, err := r.Alter(ctx, req); err != nil {
+		return err
+	}
+	return r.show(struct{}{}, func() { r.say(format, args...) })
+}
+
+// group returns a command that only holds others.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name, Short: short,
+		// Only a command that runs has its arguments checked, and a mistyped one must fail.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// argsFrom asks for between least and most arguments, and shows the usage if
+// they are not there. Most may be anyNumber.
+func argsFrom(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > most {
+			return fmt.Errorf("usage: %s\nFor example:\n%s", cmd.UseLine(), cmd.Example)
+		}
+		return nil
+	}
+}
+
+const anyNumber = 1 << 30

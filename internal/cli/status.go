@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/describe"
+)
+
+// maxTroubled bounds the shards that status lists unasked.
+const maxTroubled = 10
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, shards and indexes, and what is unhealthy",
+		Example: `  ledgerline status
+  ledgerline status --shards
+  ledgerline status --check --json`,
+		Args: argsFrom(0, 0),
+	}
+	allShards := cmd.Flags().Bool("shards", false, "list every shard, not only those in trouble")
+	check := cmd.Flags().Bool("check", false, "exit with 1 if anything is unhealthy")
+	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		reply, err := r.Status(ctx, &api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		status := describe.NewStatus(r.view(ctx), reply)
+		if err := r.show(status, func() { r.status(status, *allShards) }); err != nil {
+			return err
+		}
+		if *check && len(status.Problems) > 0 {
+			return errors.New("the cluster is not healthy")
+		}
+		return nil
+	})
+}
+
+func (p printer) status(status describe.Status, allShards bool) {
+	up, names := 0, map[uint32]string{}
+	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS"}}
+	for _, n := range status.Nodes {
+		state := "down"
+		if n.Up {
+			state = "up"
+			up++
+		}
+		if n.State != "active" {
+			state += ", " + n.State
+		}
+		names[n.ID] = n.Name
+		nodes = append(nodes, []any{n.Name, state, cmp.Or(n.Zone, "-"), n.GRPC, n.HTTP, n.Replicas, n.Leaders})
+	}
+	led := 0
+	var listed []describe.Shard
+	for _, shard := range status.Shards {
+		if shard.Leader != 0 {
+			led++
+		}
+		troubled := shard.Leader == 0 || int(shard.HealthyReplicas) < len(shard.Nodes)
+		if allShards || troubled {
+			listed = append(listed, shard)
+		}
+	}
+	p.say("Cluster %s: %d of %d nodes are up, and %d of %d shards have a leader.\n", status.Cluster, up, len(status.Nodes), led, len(status.Shards))
+	p.grid(nodes)
+	if len(status.Indexes) > 0 {
+		p.say("")
+		p.indexes(status.Indexes)
+	}
+	if allShards {
+		p.shards(listed, len(listed), names)
+	} else if len(listed) > 0 {
+		p.shards(listed, maxTroubled, names)
+	}
+	p.say("")
+	for _, problem := range status.Problems {
+		p.say("! %s", problem)
+	}
+	if len(status.Problems) == 0 {
+		p.say("All is well.")
+	}
+}
+
+func (p printer) shards(shards []describe.Shard, most int, names map[uint32]string) {
+	named := func(ids ...uint32) string {
+		var all []string
+		for _, id := range ids {
+			if id != 0 {
+				all = append(all, cmp.Or(names[id], fmt.Sprint(id)))
+			}
+		}
+		return list(all)
+	}
+	rows := [][]any{{"SHARD", "OF", "LEADER", "REPLICAS", "HEALTHY", "WAITS FOR"}}
+	for _, s := range shards[:min(most, len(shards))] {
+		of := cmp.Or(s.Table, s.Kind)
+		if s.Index != "" {
+			of += "/" + s.Index
+		}
+		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, named(s.WaitingFor...)})
+	}
+	p.say("")
+	p.grid(rows)
+	if len(shards) > most {
+		p.say("and %d more; --shards lists all.", len(shards)-most)
+	}
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/describe"
+)
+
+func tableCommand() *cobra.Command {
+	return group("table", "Create, list and drop tables", tableCreateCommand(), tableListCommand(), tableDropCommand())
+}
+
+func tableCreateCommand() *cobra.Command {
+	var spec client.TableSpec
+	cmd := &cobra.Command{
+		Use:   "create TABLE",
+		Short: "Create a table, and wait until it serves",
+		Example: `  ledgerline table create accounts
+  ledgerline table create order_lines --key order_id,line --shards 64`,
+		Args: argsFrom(1, 1),
+	}
+	cmd.Flags().StringSliceVar(&spec.Key, "key", []string{"id"}, "the fields that identify a record")
+	cmd.Flags().IntVar(&spec.Shards, "shards", 0, "how many shards it has, for good (0 lets the cluster choose)")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if err := r.Table(args[0]).Create(ctx, spec); err != nil {
+			return err
+		}
+		table, err := r.tableNamed(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return r.show(describe.NewTable(table), func() {
+			r.say("Table %s serves, with key %s and %d shards.", table.Name, list(table.Key), len(table.Ranges))
+		})
+	})
+}
+
+func tableListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tables", Example: "  ledgerline table list", Args: argsFrom(0, 0)}
+	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		var tables []describe.Table
+		rows := [][]any{{"TABLE", "KEY", "SHARDS", "INDEXES"}}
+		for _, table := range r.view(ctx).Tables() {
+			if !table.Dropping {
+				t := describe.NewTable(table)
+				tables, rows = append(tables, t), append(rows, []any{t.Name, list(t.Key), t.Shards, list(t.Indexes)})
+			}
+		}
+		return r.show(map[string]any{"tables": tables}, func() { r.grid(rows) })
+	})
+}
+
+func tableDropCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "drop TABLE",
+		Short:   "Delete a table with its records and indexes",
+		Example: "  ledgerline table drop accounts --yes",
+		Args:    argsFrom(1, 1),
+	}
+	yes := cmd.Flags().BoolP("yes", "y", false, "confirm that its records are to be deleted")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if !*yes {
+			return fmt.Errorf("this deletes every record of %s, and cannot be undone; add --yes to go on", args[0])
+		}
+		return r.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: args[0]}}, "Dropped table %s.", args[0])
+	})
+}

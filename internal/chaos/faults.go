@@ -1,0 +1,188 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+var faults = []fault{
+	{"kill-leader", 3, func(n *nemesis) (string, func()) { return n.kill(n.leader()) }},
+	{"kill-majority", 1, func(n *nemesis) (string, func()) { return n.kill(n.some(n.Size()/2 + 1)...) }},
+	{"kill-all", 1, func(n *nemesis) (string, func()) { return n.kill(n.all()...) }},
+	{"stop", 1, (*nemesis).stop},
+	{"freeze", 3, func(n *nemesis) (string, func()) { return n.freeze(n.some(1 + n.aim.IntN(2))...) }},
+	{"away", 1, (*nemesis).away},
+	{"catalog-outage", 1, func(n *nemesis) (string, func()) { return n.outage(api.Shard_CATALOG) }},
+	{"index-outage", 2, func(n *nemesis) (string, func()) { return n.outage(api.Shard_INDEX) }},
+	{"partition", 2, (*nemesis).partition},
+	{"one-way", 2, (*nemesis).oneWay},
+	{"cut-leader", 2, (*nemesis).cutLeader},
+	{"cut-links", 1, (*nemesis).cutLinks},
+	{"delay", 2, (*nemesis).delay},
+	{"empty-disk", 2, (*nemesis).emptyDisk},
+	{"old-disk", 3, (*nemesis).oldDisk},
+	{"full-disk", 1, (*nemesis).fullDisk},
+	{"drain", 1, (*nemesis).drain},
+	{"add-node", 1, (*nemesis).addNode},
+	{"failpoint", 6, (*nemesis).failpoint},
+}
+
+// Failpoints are the steps at which a node may be told to die or stall.
+var Failpoints = []string{
+	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed",
+}
+
+func (n *nemesis) leader() int {
+	_, nodes := n.shard(api.Shard_BASE, api.Shard_INDEX, api.Shard_CATALOG)
+	return nodes[0]
+}
+
+func (n *nemesis) kill(nodes ...int) (string, func()) {
+	n.Kill(nodes...)
+	if n.aim.IntN(4) == 0 {
+		n.Revive(nodes...)
+		return "killed and at once restarted " + names(nodes...), func() {}
+	}
+	return "killed " + names(nodes...), func() { n.Revive(nodes...) }
+}
+
+func (n *nemesis) stop() (string, func()) {
+	i := n.node()
+	n.Cluster.Terminate(i)
+	return "stopped " + name(i) + " with SIGTERM", func() { n.Revive(i) }
+}
+
+func (n *nemesis) freeze(nodes ...int) (string, func()) {
+	each(nodes, n.Cluster.Freeze)
+	return "froze " + names(nodes...), func() { each(nodes, n.Cluster.Thaw) }
+}
+
+// cut stops the bytes on the links that it is true of. Half of the time the
+// connections of some nodes do not outlive the cut.
+func (n *nemesis) cut(links func(from, to int) bool, nodes ...int) func() {
+	lift := n.Network.Apply(func(from, to int) (bool, time.Duration) { return links(from, to), 0 })
+	return func() {
+		if n.aim.IntN(2) == 0 {
+			each(nodes, n.Network.Reset)
+		}
+		lift()
+	}
+}
+
+func (n *nemesis) isolate(side ...int) (string, func()) {
+	return "cut " + names(side...) + " off from the rest",
+		n.cut(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) }, side...)
+}
+
+// remove takes nodes out of the cluster in one of three ways.
+func (n *nemesis) remove(nodes ...int) (string, func()) {
+	switch n.aim.IntN(3) {
+	case 0:
+		n.Kill(nodes...)
+		return "killed " + names(nodes...), func() { n.Revive(nodes...) }
+	case 1:
+		return n.freeze(nodes...)
+	}
+	return "cut each of " + names(nodes...) + " off",
+		n.cut(func(from, to int) bool { return slices.Contains(nodes, from) || slices.Contains(nodes, to) }, nodes...)
+}
+
+func (n *nemesis) away() (string, func()) {
+	n.hold = max(n.hold, awayAfter+2*time.Second)
+	did, undo := n.remove(n.node())
+	return did + ", until its replicas are rebuilt elsewhere", undo
+}
+
+// outage takes a shard's majority, for longer than a lease lasts.
+func (n *nemesis) outage(kind api.Shard_Kind) (string, func()) {
+	n.hold += 3 * time.Second
+	shard, nodes := n.shard(kind)
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes[:len(nodes)/2+1])))
+	did, undo := n.remove(nodes...)
+	return fmt.Sprintf("%s, a majority of shard %d", did, shard), undo
+}
+
+func (n *nemesis) partition() (string, func()) {
+	return n.isolate(n.some(1 + n.aim.IntN(max(1, n.Size()/2)))...)
+}
+
+func (n *nemesis) oneWay() (string, func()) {
+	i := n.node()
+	if n.aim.IntN(2) == 0 {
+		return "nothing reaches " + name(i), n.cut(func(_, to int) bool { return to == i }, i)
+	}
+	return "nothing leaves " + name(i), n.cut(func(from, _ int) bool { return from == i }, i)
+}
+
+// cutLeader leaves a deposed leader in touch with clients and with other shards.
+func (n *nemesis) cutLeader() (string, func()) {
+	shard, nodes := n.shard(api.Shard_BASE, api.Shard_INDEX)
+	leader, followers := nodes[0], nodes[1:]
+	return fmt.Sprintf("cut %s, which leads shard %d, off from its followers %s", name(leader), shard, names(followers...)),
+		n.cut(func(from, to int) bool {
+			return (from == leader && slices.Contains(followers, to)) || (to == leader && slices.Contains(followers, from))
+		}, leader)
+}
+
+// cutLinks makes a network in which two nodes may each reach a third, but not each other.
+func (n *nemesis) cutLinks() (string, func()) {
+	links, did := map[[2]int]bool{}, "cut"
+	for range n.Size() {
+		if from, to := n.node(), n.node(); from != to {
+			links[[2]int{from, to}], links[[2]int{to, from}] = true, true
+			did += " " + name(from) + "-" + name(to)
+		}
+	}
+	return did, n.cut(func(from, to int) bool { return links[[2]int{from, to}] }, n.node())
+}
+
+func (n *nemesis) delay() (string, func()) {
+	slow := n.some(1 + n.aim.IntN(n.Size()))
+	delay := time.Duration(10+n.aim.IntN(1500/len(slow))) * time.Millisecond
+	return fmt.Sprintf("what %s send takes %v", names(slow...), delay), n.Network.Apply(func(from, _ int) (bool, time.Duration) {
+		if slices.Contains(slow, from) {
+			return false, delay
+		}
+		return false, 0
+	})
+}
+
+// drain moves replicas. Its changes wait for the catalog, which other faults of the round may have taken.
+func (n *nemesis) drain() (string, func()) {
+	if n.Size() <= 3 {
+		return "", nil
+	}
+	node := name(n.node())
+	n.hold += 2 * time.Second
+	undo := make(chan struct{})
+	n.chores.Go(func() {
+		if n.Alter(context.Background(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: node}}) == nil {
+			<-undo
+			n.complain(n.Alter(context.Background(), &api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: node}}))
+		}
+	})
+	return "draining " + node, func() { close(undo) }
+}
+
+// addNode waits for the end of the round, since a node can join only through the catalog.
+func (n *nemesis) addNode() (string, func()) {
+	const mostAdded = 2
+	if n.Size() >= n.cfg.Nodes+mostAdded {
+		return "", nil
+	}
+	return "a node will join after this round", func() { n.joining = true }
+}
+
+func (n *nemesis) failpoint() (string, func()) {
+	line := Failpoints[n.aim.IntN(len(Failpoints))] + [...]string{" exit", " exit", " sleep 300ms"}[n.aim.IntN(3)]
+	nodes := n.some(1 + n.aim.IntN(2))
+	n.Arm(line, nodes...)
+	return fmt.Sprintf("%q at %s", line, names(nodes...)), func() {
+		n.Disarm(nodes...)
+		n.Revive(nodes...)
+	}
+}

@@ -1,0 +1,122 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/history"
+)
+
+const (
+	// healthyLag is P5's. A healthy index has every write that is older.
+	healthyLag = 2 * time.Second
+	auditors   = 8
+)
+
+// Whole returns a complaint unless every shard has a leader and all its replicas.
+func Whole(status *api.StatusReply) error {
+	if !status.CatalogUp {
+		return errors.New("the catalog is down")
+	}
+	for _, s := range status.Shards {
+		if members := len(s.Shard.Members); s.Leader == 0 || int(s.HealthyReplicas) != members || members < min(3, len(status.Nodes)) {
+			return fmt.Errorf("shard %d has leader %d, and %d healthy replicas of %d; status says %q", s.Shard.Id, s.Leader, s.HealthyReplicas, members, status.Problems)
+		}
+	}
+	return nil
+}
+
+// Settle waits until the cluster is whole, and the run's indexes are ready and
+// current and hold no intent. It returns those indexes.
+func (w *Workload) Settle(ctx context.Context) (indexes []history.Index, err error) {
+	err = Await(ctx, func(ctx context.Context) error {
+		status, err := w.Admin().Status(ctx, &api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if err := Whole(status); err != nil {
+			return err
+		}
+		indexes = nil
+		for _, x := range status.Indexes {
+			if x.Table != w.Accounts && x.Table != w.Orders {
+				continue
+			}
+			if x.Index.State != api.Index_READY || x.LagMs == nil || int64(x.GetLagMs()) > healthyLag.Milliseconds() || x.Intents > 0 {
+				return fmt.Errorf("index %s is %v, with %d intents and a lag of %d ms (known: %t)", x.Index.Name, x.Index.State, x.Intents, x.GetLagMs(), x.LagMs != nil)
+			}
+			indexes = append(indexes, history.Definition(x.Table, x.Index.Name, x.Index.Definition))
+		}
+		if len(status.Problems) > 0 {
+			return errors.New(strings.Join(status.Problems, " "))
+		}
+		return nil
+	})
+	return indexes, err
+}
+
+// Audit ends a run. Every fault must have been healed, and every recorder must
+// have stopped. It records what the checker needs to compare indexes with tables.
+func (w *Workload) Audit(ctx context.Context) error {
+	w.Note("waiting for the cluster to settle")
+	if _, err := w.Settle(ctx); err != nil {
+		return fmt.Errorf("the cluster did not settle: %w", err)
+	}
+	w.Note("audit")
+	auditor := w.Witness("audit")
+	auditor.Audit = true
+	// A claim that was left behind would keep its value from being taken or refused.
+	for n := range hotEmails {
+		account := record{"id": int64(-1 - n), "email": hotEmail(n), "handle": fmt.Sprint("handle", n), "stamp": "audit"}
+		auditor.Write(&api.WriteRequest{Table: w.Accounts, Fields: account.Encode()})
+	}
+	Sleep(ctx, healthyLag)
+	indexes, err := w.Settle(ctx)
+	if err != nil {
+		return fmt.Errorf("the cluster did not stay settled: %w", err)
+	}
+	scans := map[string]*history.Op{w.Accounts: auditor.Scan(w.Accounts, 1000), w.Orders: auditor.Scan(w.Orders, 1000)}
+	var queries []*api.QueryRequest
+	for _, x := range indexes {
+		for _, match := range values(x, scans[x.Table].Rows) {
+			queries = append(queries, &api.QueryRequest{Table: x.Table, Index: x.Name, Match: match.Encode(), Limit: 500})
+		}
+	}
+	var wg sync.WaitGroup
+	for i := range auditors {
+		own := *auditor
+		own.Name += fmt.Sprint(i)
+		wg.Go(func() {
+			for n := i; n < len(queries) && ctx.Err() == nil; n += auditors {
+				own.Pages(queries[n])
+			}
+		})
+	}
+	wg.Wait()
+	return nil
+}
+
+// values returns the values that rows have in an index, whether or not they meet
+// its condition, and all those that rows are likely to have had and left.
+func values(x history.Index, rows []history.Row) []record {
+	all := map[string]record{}
+	add := func(r record) {
+		if match := r.Pick(x.Partition...); len(match) == len(x.Partition) {
+			all[match.String()] = match
+		}
+	}
+	for _, row := range rows {
+		add(row.Record)
+	}
+	for n := range max(merchants, buyers) {
+		add(record{"merchant_id": int64(n), "buyer_id": int64(n), "email": hotEmail(n), "handle": fmt.Sprint("handle", n), "code": int64(-n)})
+	}
+	return slices.Collect(maps.Values(all))
+}

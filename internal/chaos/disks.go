@@ -3,8 +3,10 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -29,6 +31,9 @@ func (n *nemesis) oldDisk() (string, func()) {
 		return "", nil
 	}
 	i := n.node()
+	if copied := slices.Sorted(maps.Keys(n.copied)); len(copied) > 0 && n.aim.IntN(3) == 0 {
+		i = copied[n.aim.IntN(len(copied))]
+	}
 	n.damaged = time.Now()
 	dir, old := n.Cluster.Nodes()[i].Dir, filepath.Join(n.cfg.Dir, "cluster", name(i)+".old")
 	restore := func() {
@@ -36,7 +41,7 @@ func (n *nemesis) oldDisk() (string, func()) {
 		n.complain(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(old))))
 	}
 	if n.copied[i] {
-		n.copied[i] = false
+		delete(n.copied, i)
 		restore()
 		return "killed " + name(i) + " and gave it its disk of an earlier round", n.reviveDamaged(i)
 	}

@@ -157,9 +157,12 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 func (u *unique) steps(withOpen bool) []step[owners] {
 	steps := slices.Clone(u.answers)
 	if x := u.index; x.ready < x.dropped {
-		steps = append(steps,
-			step[owners]{x.ready, x.ready, func(o owners) (owners, bool) { return owners{o.keys, true}, len(o.keys) <= 1 }, "must be unique from now on", nil},
-			step[owners]{x.dropped, x.dropped, func(o owners) (owners, bool) { return owners{o.keys, false}, true }, "need not be unique any more", nil})
+		enforce := func(o owners) (owners, bool) { return owners{o.keys, true}, len(o.keys) <= 1 }
+		steps = append(steps, step[owners]{x.ready, x.ready, enforce, "must be unique from now on", nil})
+	}
+	if at := u.index.dropped; at != never {
+		relax := func(o owners) (owners, bool) { return owners{o.keys, false}, true }
+		steps = append(steps, step[owners]{at, at, relax, "need not be unique any more", nil})
 	}
 	for _, l := range u.holders {
 		blurred := never

@@ -56,7 +56,9 @@ func rootCommand() *cobra.Command {
 		importCommand(),
 		exportCommand(),
 	)
-	addGroup(root, "Measure and test:") // bench, chaos
+	addGroup(root, "Measure and test:",
+		chaosCommand(),
+	)
 
 	return root
 }

@@ -2,6 +2,9 @@
 
 package failpoint
 
+// Enabled says whether this build has failpoints.
+const Enabled = false
+
 // Hit marks a step.
 func Hit(string) {}
 

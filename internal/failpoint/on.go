@@ -18,6 +18,9 @@ var armed struct {
 
 var path = os.Getenv("LEDGERLINE_FAILPOINTS")
 
+// Enabled says whether this build has failpoints.
+const Enabled = true
+
 // Hit marks a step.
 func Hit(name string) { Skip(name) }
 

@@ -87,6 +87,8 @@ type AlterRequest struct {
 	//	*AlterRequest_Spread
 	//	*AlterRequest_DrainNode
 	//	*AlterRequest_UndrainNode
+	//	*AlterRequest_CreateApiKey
+	//	*AlterRequest_RevokeApiKey
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
 	// Random, and the same for every try of one change, so that a late try
 	// cannot undo a later change. The node draws one if it is 0.
@@ -213,6 +215,24 @@ func (x *AlterRequest) GetUndrainNode() string {
 	return ""
 }
 
+func (x *AlterRequest) GetCreateApiKey() *APIKey {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_CreateApiKey); ok {
+			return x.CreateApiKey
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetRevokeApiKey() string {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_RevokeApiKey); ok {
+			return x.RevokeApiKey
+		}
+	}
+	return ""
+}
+
 func (x *AlterRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -264,6 +284,15 @@ type AlterRequest_UndrainNode struct {
 	UndrainNode string `protobuf:"bytes,9,opt,name=undrain_node,json=undrainNode,proto3,oneof"`
 }
 
+type AlterRequest_CreateApiKey struct {
+	// These return once every node that is up knows. The catalog sets the id.
+	CreateApiKey *APIKey `protobuf:"bytes,11,opt,name=create_api_key,json=createApiKey,proto3,oneof"`
+}
+
+type AlterRequest_RevokeApiKey struct {
+	RevokeApiKey string `protobuf:"bytes,12,opt,name=revoke_api_key,json=revokeApiKey,proto3,oneof"`
+}
+
 func (*AlterRequest_CreateTable) isAlterRequest_Change() {}
 
 func (*AlterRequest_DropTable) isAlterRequest_Change() {}
@@ -281,6 +310,10 @@ func (*AlterRequest_Spread) isAlterRequest_Change() {}
 func (*AlterRequest_DrainNode) isAlterRequest_Change() {}
 
 func (*AlterRequest_UndrainNode) isAlterRequest_Change() {}
+
+func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
+
+func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
 
 type CreateTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1017,7 +1050,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\"<\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\x8f\x04\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xf6\x04\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -1031,7 +1064,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spread\x18\a \x01(\v2\x1c.ledgerline.v1.DeclareSpreadH\x00R\x06spread\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\b \x01(\tH\x00R\tdrainNode\x12#\n" +
-	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12\x1d\n" +
+	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12=\n" +
+	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
+	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestIdB\b\n" +
@@ -1128,12 +1163,13 @@ var file_api_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),      // 11: ledgerline.v1.ShardStatus
 	(*GiveUpRequest)(nil),    // 12: ledgerline.v1.GiveUpRequest
 	(*GiveUpReply)(nil),      // 13: ledgerline.v1.GiveUpReply
-	(*IndexDefinition)(nil),  // 14: ledgerline.v1.IndexDefinition
-	(*Index)(nil),            // 15: ledgerline.v1.Index
-	(*Spread)(nil),           // 16: ledgerline.v1.Spread
-	(*Node)(nil),             // 17: ledgerline.v1.Node
-	(*Shard)(nil),            // 18: ledgerline.v1.Shard
-	(*Delta)(nil),            // 19: ledgerline.v1.Delta
+	(*APIKey)(nil),           // 14: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),  // 15: ledgerline.v1.IndexDefinition
+	(*Index)(nil),            // 16: ledgerline.v1.Index
+	(*Spread)(nil),           // 17: ledgerline.v1.Spread
+	(*Node)(nil),             // 18: ledgerline.v1.Node
+	(*Shard)(nil),            // 19: ledgerline.v1.Shard
+	(*Delta)(nil),            // 20: ledgerline.v1.Delta
 }
 var file_api_admin_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -1142,31 +1178,32 @@ var file_api_admin_proto_depIdxs = []int32{
 	4,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
 	4,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
 	5,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	4,  // 6: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	14, // 7: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	4,  // 8: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	15, // 9: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	16, // 10: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	10, // 11: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	11, // 12: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	7,  // 13: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	17, // 14: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	18, // 15: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	0,  // 16: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	1,  // 17: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	4,  // 18: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	8,  // 19: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	12, // 20: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	19, // 21: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	6,  // 22: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	7,  // 23: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	9,  // 24: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	13, // 25: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	4,  // 7: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	15, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	4,  // 9: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	16, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	17, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	10, // 12: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	11, // 13: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	7,  // 14: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	18, // 15: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	19, // 16: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	0,  // 17: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	1,  // 18: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	4,  // 19: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	8,  // 20: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	12, // 21: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	20, // 22: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	6,  // 23: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	7,  // 24: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	9,  // 25: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	13, // 26: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1185,6 +1222,8 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_Spread)(nil),
 		(*AlterRequest_DrainNode)(nil),
 		(*AlterRequest_UndrainNode)(nil),
+		(*AlterRequest_CreateApiKey)(nil),
+		(*AlterRequest_RevokeApiKey)(nil),
 	}
 	file_api_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Each right includes those before it.
+type Grant_Right int32
+
+const (
+	Grant_NONE  Grant_Right = 0
+	Grant_READ  Grant_Right = 1
+	Grant_WRITE Grant_Right = 2
+	// Creating and dropping the table and its indexes.
+	Grant_ADMIN Grant_Right = 3
+)
+
+// Enum value maps for Grant_Right.
+var (
+	Grant_Right_name = map[int32]string{
+		0: "NONE",
+		1: "READ",
+		2: "WRITE",
+		3: "ADMIN",
+	}
+	Grant_Right_value = map[string]int32{
+		"NONE":  0,
+		"READ":  1,
+		"WRITE": 2,
+		"ADMIN": 3,
+	}
+)
+
+func (x Grant_Right) Enum() *Grant_Right {
+	p := new(Grant_Right)
+	*p = x
+	return p
+}
+
+func (x Grant_Right) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Grant_Right) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Grant_Right) Type() protoreflect.EnumType {
+	return &file_api_catalog_proto_enumTypes[0]
+}
+
+func (x Grant_Right) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Grant_Right.Descriptor instead.
+func (Grant_Right) EnumDescriptor() ([]byte, []int) {
+	return file_api_catalog_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type Node_State int32
 
 const (
@@ -59,11 +113,11 @@ func (x Node_State) String() string {
 }
 
 func (Node_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_catalog_proto_enumTypes[0].Descriptor()
+	return file_api_catalog_proto_enumTypes[1].Descriptor()
 }
 
 func (Node_State) Type() protoreflect.EnumType {
-	return &file_api_catalog_proto_enumTypes[0]
+	return &file_api_catalog_proto_enumTypes[1]
 }
 
 func (x Node_State) Number() protoreflect.EnumNumber {
@@ -72,7 +126,7 @@ func (x Node_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_State.Descriptor instead.
 func (Node_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_catalog_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Index_State int32
@@ -121,11 +175,11 @@ func (x Index_State) String() string {
 }
 
 func (Index_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_catalog_proto_enumTypes[1].Descriptor()
+	return file_api_catalog_proto_enumTypes[2].Descriptor()
 }
 
 func (Index_State) Type() protoreflect.EnumType {
-	return &file_api_catalog_proto_enumTypes[1]
+	return &file_api_catalog_proto_enumTypes[2]
 }
 
 func (x Index_State) Number() protoreflect.EnumNumber {
@@ -134,7 +188,7 @@ func (x Index_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Index_State.Descriptor instead.
 func (Index_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Shard_Kind int32
@@ -170,11 +224,11 @@ func (x Shard_Kind) String() string {
 }
 
 func (Shard_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_catalog_proto_enumTypes[2].Descriptor()
+	return file_api_catalog_proto_enumTypes[3].Descriptor()
 }
 
 func (Shard_Kind) Type() protoreflect.EnumType {
-	return &file_api_catalog_proto_enumTypes[2]
+	return &file_api_catalog_proto_enumTypes[3]
 }
 
 func (x Shard_Kind) Number() protoreflect.EnumNumber {
@@ -183,25 +237,27 @@ func (x Shard_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shard_Kind.Descriptor instead.
 func (Shard_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_catalog_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Delta brings a copy of the catalog from one version to a later one. It holds
 // whole objects: those that changed after `since`. With `since` 0 it holds the
 // whole catalog, and replaces the copy.
 type Delta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Tables        []*Table               `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
-	Shards        []*Shard               `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	RemovedNodes  []uint32               `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	RemovedTables []uint32               `protobuf:"varint,8,rep,packed,name=removed_tables,json=removedTables,proto3" json:"removed_tables,omitempty"`
-	RemovedShards []uint32               `protobuf:"varint,9,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Cluster        uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Since          uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Version        uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Nodes          []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Tables         []*Table               `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
+	Shards         []*Shard               `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	RemovedNodes   []uint32               `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RemovedTables  []uint32               `protobuf:"varint,8,rep,packed,name=removed_tables,json=removedTables,proto3" json:"removed_tables,omitempty"`
+	RemovedShards  []uint32               `protobuf:"varint,9,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
+	ApiKeys        []*APIKey              `protobuf:"bytes,10,rep,name=api_keys,json=apiKeys,proto3" json:"api_keys,omitempty"`
+	RemovedApiKeys []uint32               `protobuf:"varint,11,rep,packed,name=removed_api_keys,json=removedApiKeys,proto3" json:"removed_api_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -297,6 +353,144 @@ func (x *Delta) GetRemovedShards() []uint32 {
 	return nil
 }
 
+func (x *Delta) GetApiKeys() []*APIKey {
+	if x != nil {
+		return x.ApiKeys
+	}
+	return nil
+}
+
+func (x *Delta) GetRemovedApiKeys() []uint32 {
+	if x != nil {
+		return x.RemovedApiKeys
+	}
+	return nil
+}
+
+// APIKey lets whoever knows its secret use some tables. It never changes, but
+// can be revoked.
+type APIKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The SHA-256 of the secret, which the cluster never stores.
+	Hash          []byte   `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Grants        []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *APIKey) Reset() {
+	*x = APIKey{}
+	mi := &file_api_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *APIKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*APIKey) ProtoMessage() {}
+
+func (x *APIKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use APIKey.ProtoReflect.Descriptor instead.
+func (*APIKey) Descriptor() ([]byte, []int) {
+	return file_api_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *APIKey) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *APIKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *APIKey) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *APIKey) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A table's name, or "*" for every table and for the cluster itself.
+	Table         string      `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Right         Grant_Right `protobuf:"varint,2,opt,name=right,proto3,enum=ledgerline.v1.Grant_Right" json:"right,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_api_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_api_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_api_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Grant) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Grant) GetRight() Grant_Right {
+	if x != nil {
+		return x.Right
+	}
+	return Grant_NONE
+}
+
 // Node is one store. A machine that returns with an empty disk is a new node
 // under the old name.
 type Node struct {
@@ -317,7 +511,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_catalog_proto_msgTypes[1]
+	mi := &file_api_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +523,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[1]
+	mi := &file_api_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +536,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{1}
+	return file_api_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint32 {
@@ -412,7 +606,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_api_catalog_proto_msgTypes[2]
+	mi := &file_api_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +618,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[2]
+	mi := &file_api_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +631,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{2}
+	return file_api_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Range) GetShard() uint32 {
@@ -470,7 +664,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_api_catalog_proto_msgTypes[3]
+	mi := &file_api_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +676,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[3]
+	mi := &file_api_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +689,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{3}
+	return file_api_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Table) GetId() uint32 {
@@ -569,7 +763,7 @@ type IndexDefinition struct {
 
 func (x *IndexDefinition) Reset() {
 	*x = IndexDefinition{}
-	mi := &file_api_catalog_proto_msgTypes[4]
+	mi := &file_api_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +775,7 @@ func (x *IndexDefinition) String() string {
 func (*IndexDefinition) ProtoMessage() {}
 
 func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[4]
+	mi := &file_api_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +788,7 @@ func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDefinition.ProtoReflect.Descriptor instead.
 func (*IndexDefinition) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{4}
+	return file_api_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexDefinition) GetPartition() []string {
@@ -682,7 +876,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_catalog_proto_msgTypes[5]
+	mi := &file_api_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +888,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[5]
+	mi := &file_api_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +901,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{5}
+	return file_api_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Index) GetBuild() uint32 {
@@ -792,7 +986,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_api_catalog_proto_msgTypes[6]
+	mi := &file_api_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +998,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[6]
+	mi := &file_api_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +1011,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{6}
+	return file_api_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Spread) GetValue() []byte {
@@ -846,7 +1040,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_api_catalog_proto_msgTypes[7]
+	mi := &file_api_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1052,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[7]
+	mi := &file_api_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1065,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{7}
+	return file_api_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Duplicate) GetValue() []byte {
@@ -911,7 +1105,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_catalog_proto_msgTypes[8]
+	mi := &file_api_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1117,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[8]
+	mi := &file_api_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1130,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{8}
+	return file_api_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -1017,7 +1211,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_catalog_proto_msgTypes[9]
+	mi := &file_api_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1223,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[9]
+	mi := &file_api_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1236,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{9}
+	return file_api_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1077,7 +1271,7 @@ var File_api_catalog_proto protoreflect.FileDescriptor
 
 const file_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/catalog.proto\x12\rledgerline.v1\"\xcb\x02\n" +
+	"\x11api/catalog.proto\x12\rledgerline.v1\"\xa7\x03\n" +
 	"\x05Delta\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
@@ -1087,7 +1281,23 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x14.ledgerline.v1.ShardR\x06shards\x12#\n" +
 	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\x12%\n" +
 	"\x0eremoved_tables\x18\b \x03(\rR\rremovedTables\x12%\n" +
-	"\x0eremoved_shards\x18\t \x03(\rR\rremovedShards\"\x97\x02\n" +
+	"\x0eremoved_shards\x18\t \x03(\rR\rremovedShards\x120\n" +
+	"\bapi_keys\x18\n" +
+	" \x03(\v2\x15.ledgerline.v1.APIKeyR\aapiKeys\x12(\n" +
+	"\x10removed_api_keys\x18\v \x03(\rR\x0eremovedApiKeys\"n\n" +
+	"\x06APIKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12,\n" +
+	"\x06grants\x18\x04 \x03(\v2\x14.ledgerline.v1.GrantR\x06grants\"\x82\x01\n" +
+	"\x05Grant\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x120\n" +
+	"\x05right\x18\x02 \x01(\x0e2\x1a.ledgerline.v1.Grant.RightR\x05right\"1\n" +
+	"\x05Right\x12\b\n" +
+	"\x04NONE\x10\x00\x12\b\n" +
+	"\x04READ\x10\x01\x12\t\n" +
+	"\x05WRITE\x10\x02\x12\t\n" +
+	"\x05ADMIN\x10\x03\"\x97\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1186,43 +1396,49 @@ func file_api_catalog_proto_rawDescGZIP() []byte {
 	return file_api_catalog_proto_rawDescData
 }
 
-var file_api_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_catalog_proto_goTypes = []any{
-	(Node_State)(0),         // 0: ledgerline.v1.Node.State
-	(Index_State)(0),        // 1: ledgerline.v1.Index.State
-	(Shard_Kind)(0),         // 2: ledgerline.v1.Shard.Kind
-	(*Delta)(nil),           // 3: ledgerline.v1.Delta
-	(*Node)(nil),            // 4: ledgerline.v1.Node
-	(*Range)(nil),           // 5: ledgerline.v1.Range
-	(*Table)(nil),           // 6: ledgerline.v1.Table
-	(*IndexDefinition)(nil), // 7: ledgerline.v1.IndexDefinition
-	(*Index)(nil),           // 8: ledgerline.v1.Index
-	(*Spread)(nil),          // 9: ledgerline.v1.Spread
-	(*Duplicate)(nil),       // 10: ledgerline.v1.Duplicate
-	(*Shard)(nil),           // 11: ledgerline.v1.Shard
-	(*Member)(nil),          // 12: ledgerline.v1.Member
+	(Grant_Right)(0),        // 0: ledgerline.v1.Grant.Right
+	(Node_State)(0),         // 1: ledgerline.v1.Node.State
+	(Index_State)(0),        // 2: ledgerline.v1.Index.State
+	(Shard_Kind)(0),         // 3: ledgerline.v1.Shard.Kind
+	(*Delta)(nil),           // 4: ledgerline.v1.Delta
+	(*APIKey)(nil),          // 5: ledgerline.v1.APIKey
+	(*Grant)(nil),           // 6: ledgerline.v1.Grant
+	(*Node)(nil),            // 7: ledgerline.v1.Node
+	(*Range)(nil),           // 8: ledgerline.v1.Range
+	(*Table)(nil),           // 9: ledgerline.v1.Table
+	(*IndexDefinition)(nil), // 10: ledgerline.v1.IndexDefinition
+	(*Index)(nil),           // 11: ledgerline.v1.Index
+	(*Spread)(nil),          // 12: ledgerline.v1.Spread
+	(*Duplicate)(nil),       // 13: ledgerline.v1.Duplicate
+	(*Shard)(nil),           // 14: ledgerline.v1.Shard
+	(*Member)(nil),          // 15: ledgerline.v1.Member
 }
 var file_api_catalog_proto_depIdxs = []int32{
-	4,  // 0: ledgerline.v1.Delta.nodes:type_name -> ledgerline.v1.Node
-	6,  // 1: ledgerline.v1.Delta.tables:type_name -> ledgerline.v1.Table
-	11, // 2: ledgerline.v1.Delta.shards:type_name -> ledgerline.v1.Shard
-	0,  // 3: ledgerline.v1.Node.state:type_name -> ledgerline.v1.Node.State
-	5,  // 4: ledgerline.v1.Table.ranges:type_name -> ledgerline.v1.Range
-	8,  // 5: ledgerline.v1.Table.indexes:type_name -> ledgerline.v1.Index
-	7,  // 6: ledgerline.v1.Index.definition:type_name -> ledgerline.v1.IndexDefinition
-	5,  // 7: ledgerline.v1.Index.ranges:type_name -> ledgerline.v1.Range
-	1,  // 8: ledgerline.v1.Index.state:type_name -> ledgerline.v1.Index.State
-	9,  // 9: ledgerline.v1.Index.frozen:type_name -> ledgerline.v1.Spread
-	10, // 10: ledgerline.v1.Index.duplicates:type_name -> ledgerline.v1.Duplicate
-	2,  // 11: ledgerline.v1.Shard.kind:type_name -> ledgerline.v1.Shard.Kind
-	12, // 12: ledgerline.v1.Shard.members:type_name -> ledgerline.v1.Member
-	12, // 13: ledgerline.v1.Shard.founders:type_name -> ledgerline.v1.Member
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 0: ledgerline.v1.Delta.nodes:type_name -> ledgerline.v1.Node
+	9,  // 1: ledgerline.v1.Delta.tables:type_name -> ledgerline.v1.Table
+	14, // 2: ledgerline.v1.Delta.shards:type_name -> ledgerline.v1.Shard
+	5,  // 3: ledgerline.v1.Delta.api_keys:type_name -> ledgerline.v1.APIKey
+	6,  // 4: ledgerline.v1.APIKey.grants:type_name -> ledgerline.v1.Grant
+	0,  // 5: ledgerline.v1.Grant.right:type_name -> ledgerline.v1.Grant.Right
+	1,  // 6: ledgerline.v1.Node.state:type_name -> ledgerline.v1.Node.State
+	8,  // 7: ledgerline.v1.Table.ranges:type_name -> ledgerline.v1.Range
+	11, // 8: ledgerline.v1.Table.indexes:type_name -> ledgerline.v1.Index
+	10, // 9: ledgerline.v1.Index.definition:type_name -> ledgerline.v1.IndexDefinition
+	8,  // 10: ledgerline.v1.Index.ranges:type_name -> ledgerline.v1.Range
+	2,  // 11: ledgerline.v1.Index.state:type_name -> ledgerline.v1.Index.State
+	12, // 12: ledgerline.v1.Index.frozen:type_name -> ledgerline.v1.Spread
+	13, // 13: ledgerline.v1.Index.duplicates:type_name -> ledgerline.v1.Duplicate
+	3,  // 14: ledgerline.v1.Shard.kind:type_name -> ledgerline.v1.Shard.Kind
+	15, // 15: ledgerline.v1.Shard.members:type_name -> ledgerline.v1.Member
+	15, // 16: ledgerline.v1.Shard.founders:type_name -> ledgerline.v1.Member
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_catalog_proto_init() }
@@ -1235,8 +1451,8 @@ func file_api_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_catalog_proto_rawDesc), len(file_api_catalog_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   10,
+			NumEnums:      4,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,14 +16,15 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
@@ -46,8 +47,12 @@ type Config struct {
 	// answer, before other replicas are asked too. The default is 30 ms. Raise
 	// it well above the round trip if the cluster is far away.
 	Silence time.Duration
-	// DialOptions apply to every connection. Without credentials among them,
+	// TLS is for a cluster that has certificates; see [LoadTLS]. Without it,
 	// connections are not encrypted.
+	TLS *tls.Config
+	// APIKey is the secret that `ledgerline api-key create` printed. It needs TLS.
+	APIKey string
+	// DialOptions apply to every connection.
 	DialOptions []grpc.DialOption
 	// View is for Ledgerline's own nodes, which have a copy of the catalog
 	// already. With it, Dial contacts nobody.
@@ -75,6 +80,9 @@ type Client struct {
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Addresses) == 0 && config.View == nil {
 		return nil, api.Errorf(api.Error_INVALID, "give the address of at least one node")
+	}
+	if config.APIKey != "" && config.TLS == nil {
+		return nil, api.Errorf(api.Error_INVALID, "an API key is sent only over TLS; give the cluster's CA certificate too")
 	}
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
@@ -113,13 +121,17 @@ func (c *Client) spawn(f func()) bool {
 
 // connect makes a connection that dials when it is first used.
 func (c *Client) connect(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(rpc.Credentials(c.config.TLS)),
 		grpc.WithInitialWindowSize(flowWindow),
 		grpc.WithInitialConnWindowSize(flowWindow),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
-	}, c.config.DialOptions...)...)
+	}
+	if c.config.APIKey != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearer(c.config.APIKey)))
+	}
+	return grpc.NewClient("passthrough:///"+address, append(options, c.config.DialOptions...)...)
 }
 
 // deadline returns when a call that begins now must end.

@@ -68,6 +68,10 @@ func (l *leader) decide(e *edit, req *api.AlterRequest, subject *wire.AlterOutco
 		return l.drain(e, c.DrainNode, true)
 	case *api.AlterRequest_UndrainNode:
 		return l.drain(e, c.UndrainNode, false)
+	case *api.AlterRequest_CreateApiKey:
+		return l.createAPIKey(e, c.CreateApiKey)
+	case *api.AlterRequest_RevokeApiKey:
+		return l.revokeAPIKey(e, c.RevokeApiKey)
 	}
 	return api.Errorf(api.Error_INVALID, "the request names no change")
 }
@@ -77,7 +81,7 @@ func (l *leader) conclude(r *shard.Request, req *api.AlterRequest, outcome *wire
 		r.Fail(&api.Error{Code: api.Error_Code(outcome.Code), Message: outcome.Message})
 		return
 	}
-	start := l.term.Now()
+	start, version := l.term.Now(), l.machine.view.Version
 	l.await(r, func() bool {
 		t := l.machine.view.Table(outcome.Table)
 		switch req.Change.(type) {
@@ -86,6 +90,8 @@ func (l *leader) conclude(r *shard.Request, req *api.AlterRequest, outcome *wire
 		case *api.AlterRequest_DropIndex:
 			x := topology.Build(t, outcome.Build)
 			return x == nil || x.State == api.Index_DROPPING && l.logged(t, t.Version) || l.term.Now()-start >= dropPatience
+		case *api.AlterRequest_CreateApiKey, *api.AlterRequest_RevokeApiKey:
+			return l.roll.allHave(version) || l.term.Now()-start >= dropPatience
 		}
 		return t == nil // A drop waits for the table to go. The others name no table.
 	}, func() {

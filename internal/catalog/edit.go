@@ -17,9 +17,10 @@ type edit struct {
 	last    *wire.LastIds
 
 	// A nil object has been removed.
-	nodes  map[uint32]*api.Node
-	tables map[uint32]*api.Table
-	shards map[uint32]*api.Shard
+	nodes   map[uint32]*api.Node
+	tables  map[uint32]*api.Table
+	shards  map[uint32]*api.Shard
+	apiKeys map[uint32]*api.APIKey
 
 	outcomes []*wire.AlterOutcome
 }
@@ -28,6 +29,7 @@ func newEdit(from *topology.View, last *wire.LastIds) *edit {
 	return &edit{
 		from: from, version: from.Version + 1, last: last,
 		nodes: map[uint32]*api.Node{}, tables: map[uint32]*api.Table{}, shards: map[uint32]*api.Shard{},
+		apiKeys: map[uint32]*api.APIKey{},
 	}
 }
 
@@ -64,7 +66,7 @@ func copyOnce[T object[T]](copies map[uint32]T, original T, id uint32) T {
 	return copies[id]
 }
 
-func (e *edit) empty() bool { return len(e.nodes)+len(e.tables)+len(e.shards) == 0 }
+func (e *edit) empty() bool { return len(e.nodes)+len(e.tables)+len(e.shards)+len(e.apiKeys) == 0 }
 
 // delta returns the objects' changes, or nil if there are none.
 func (e *edit) delta() *api.Delta {
@@ -75,6 +77,7 @@ func (e *edit) delta() *api.Delta {
 	d.Nodes, d.RemovedNodes = list(e.nodes)
 	d.Tables, d.RemovedTables = list(e.tables)
 	d.Shards, d.RemovedShards = list(e.shards)
+	d.ApiKeys, d.RemovedApiKeys = list(e.apiKeys)
 	return d
 }
 

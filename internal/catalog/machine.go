@@ -46,6 +46,7 @@ const (
 // A key in the space is one of these, then an id or an outcome's slot.
 const (
 	outcomeKey = 'a'
+	apiKeyKey  = 'k'
 	nodeKey    = 'n'
 	shardKey   = 's'
 	tableKey   = 't'
@@ -88,6 +89,8 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 		case outcomeKey:
 			o := decode[wire.AlterOutcome](value)
 			m.outcomes[o.RequestId] = o
+		case apiKeyKey:
+			whole.ApiKeys = append(whole.ApiKeys, decode[api.APIKey](value))
 		case nodeKey:
 			whole.Nodes = append(whole.Nodes, decode[api.Node](value))
 		case shardKey:
@@ -127,7 +130,7 @@ func (m *machine) Apply(command []byte) any {
 
 func (m *machine) applyDelta(d *api.Delta) {
 	if d.Since == 0 {
-		m.space.DeleteRange([]byte{nodeKey}, []byte{tableKey + 1})
+		m.space.DeleteRange([]byte{apiKeyKey}, []byte{tableKey + 1})
 		m.horizon = d.Version
 	} else if d.Since != m.view.Version {
 		panic(fmt.Sprintf("catalog: a change to version %d was logged after version %d", d.Since, m.view.Version))
@@ -136,6 +139,7 @@ func (m *machine) applyDelta(d *api.Delta) {
 	store(m, nodeKey, d.Nodes, d.RemovedNodes)
 	store(m, tableKey, d.Tables, d.RemovedTables)
 	store(m, shardKey, d.Shards, d.RemovedShards)
+	store(m, apiKeyKey, d.ApiKeys, d.RemovedApiKeys)
 	if len(m.touches) > maxTouches {
 		cut := len(m.touches) - maxTouches/2
 		m.horizon = max(m.horizon, m.touches[cut-1].version)
@@ -180,6 +184,7 @@ func (m *machine) collect(version uint64) *api.Delta {
 	d.Nodes, d.RemovedNodes = resolve(ids[nodeKey], m.view.Node)
 	d.Tables, d.RemovedTables = resolve(ids[tableKey], m.view.Table)
 	d.Shards, d.RemovedShards = resolve(ids[shardKey], m.view.Shard)
+	d.ApiKeys, d.RemovedApiKeys = resolve(ids[apiKeyKey], m.view.APIKey)
 	return d
 }
 
@@ -203,7 +208,7 @@ type message interface {
 	UnmarshalVT([]byte) error
 }
 
-// object is a node, a table or a shard.
+// object is a node, a table, a shard or an API key.
 type object[T any] interface {
 	message
 	GetId() uint32

@@ -86,9 +86,9 @@ type contact struct {
 	// Runs have no order, so a late heartbeat is known only by its run's name.
 	run, formerRun uint64
 	sequence       uint64
-	// version is the newest catalog that it has been sent.
-	version uint64
-	queued  bool
+	// version is the newest catalog that it has been sent, and held the newest that it says it has.
+	version, held uint64
+	queued        bool
 }
 
 func newRoll(env shard.Env) *roll {
@@ -141,7 +141,7 @@ func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
 	if !sameRun {
 		c.formerRun, c.run = c.run, beat.Run
 	}
-	c.at, c.sequence = r.env.Now(), beat.Sequence
+	c.at, c.sequence, c.held = r.env.Now(), beat.Sequence, beat.Version
 
 	h := Heard{Replicas: int(beat.Replicas)}
 	if !beat.Whole {
@@ -161,6 +161,16 @@ func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
 	}
 	r.heard[beat.Node] = h
 	return true, false
+}
+
+// allHave reports whether every node that is up has a version of the catalog.
+func (r *roll) allHave(version uint64) bool {
+	for node := range r.heard {
+		if r.contacts[node].held < version {
+			return false
+		}
+	}
+	return r.complete
 }
 
 // announce has every node poked soon.

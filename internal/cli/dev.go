@@ -33,7 +33,7 @@ outlives this command. Run again on the same folder, it resumes, on the same por
 
 			nodes := cluster.Nodes()
 			fmt.Fprintf(out, "%d nodes serve after %s. Ctrl-C stops them.\n", len(nodes), time.Since(began).Round(10*time.Millisecond))
-			fmt.Fprintf(out, "  gRPC   %s\n  HTTP   http://%s\n", nodes[0].GRPC, nodes[0].HTTP)
+			fmt.Fprintf(out, "  gRPC   %s\n  HTTP   %s\n", nodes[0].GRPC, cluster.URL(nodes[0]))
 			fmt.Fprintf(out, "  nodes  %s\n  logs   %s\n", filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"))
 			<-cmd.Context().Done()
 			return nil
@@ -44,5 +44,6 @@ outlives this command. Run again on the same folder, it resumes, on the same por
 	flags.StringVar(&cfg.Dir, "dir", "ledgerline-data", "the folder for their data and logs")
 	flags.IntVar(&cfg.Port, "port", 7100, "the first port; each node takes two, gRPC then HTTP (0 picks free ones)")
 	flags.IntVar(&cfg.Zones, "zones", 0, "how many zones to deal the nodes into")
+	flags.BoolVar(&cfg.TLS, "tls", false, "use TLS and require credentials, with certificates in DIR/certs")
 	return cmd
 }

@@ -65,6 +65,8 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")
 	f.StringVar(&cfg.AdvertiseHTTP, "advertise-http", "", "where others reach --http, if that differs")
+	f.StringVar(&cfg.CertsDir, "certs", "", "a folder with ca.crt, node.crt and node.key: use TLS, and require credentials")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --certs")
 	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
 	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for each core)")

@@ -12,14 +12,18 @@ package local
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
+
+	"github.com/ledgerline/ledgerline/internal/certs"
 )
 
 // Config describes a local cluster.
@@ -33,6 +37,8 @@ type Config struct {
 	Port int
 	// Zones, unless 0, puts node i in zone i mod Zones.
 	Zones int
+	// TLS makes certificates in DIR/certs, and has the nodes require credentials.
+	TLS bool
 	// Args and Env, unless nil, add to node i's flags and environment at each start.
 	Args func(i int) []string
 	Env  func(i int) []string
@@ -54,7 +60,9 @@ type Node struct {
 // Cluster is a running local cluster. Its nodes are numbered from 0, and its
 // methods are safe for concurrent use.
 type Cluster struct {
-	cfg Config
+	cfg    Config
+	tls    *tls.Config
+	prober *http.Client
 
 	mu        sync.Mutex
 	ports     ports
@@ -92,6 +100,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.ports.resume(c.path("ports.json"), c.cfg.Port, c.cfg.Nodes); err != nil {
 		return err
 	}
+	if err := c.secure(); err != nil {
+		return err
+	}
 	c.cfg.Nodes = len(c.ports.first)
 	if err := os.Remove(c.path("cluster.json")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -102,14 +113,39 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 	}
 	for _, p := range c.processes {
-		if err := await(ctx, p, "/readyz", c.processes); err != nil {
+		if err := c.await(ctx, p, "/readyz", c.processes); err != nil {
 			return err
 		}
 	}
-	if err := await(ctx, c.processes[0], "/readyz?cluster", c.processes); err != nil {
+	if err := c.await(ctx, c.processes[0], "/readyz/cluster", c.processes); err != nil {
 		return err
 	}
 	return c.describe()
+}
+
+func (c *Cluster) secure() (err error) {
+	if c.cfg.TLS {
+		if err := certs.Make(c.CertsDir(), []string{"127.0.0.1", "localhost"}); err != nil {
+			return err
+		}
+		c.tls, err = certs.LoadClient(c.CertsDir())
+	}
+	c.prober = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.TLS()}}
+	return err
+}
+
+// CertsDir is where a cluster with TLS has its certificates.
+func (c *Cluster) CertsDir() string { return c.path("certs") }
+
+// TLS returns the administrator's credentials, or nil if the cluster needs none.
+func (c *Cluster) TLS() *tls.Config { return c.tls.Clone() }
+
+// URL returns the start of the URLs of a node's HTTP address.
+func (c *Cluster) URL(n Node) string {
+	if c.cfg.TLS {
+		return "https://" + n.HTTP
+	}
+	return "http://" + n.HTTP
 }
 
 // Nodes returns every node, running or not.
@@ -213,7 +249,7 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 func (c *Cluster) announce(p *process, path string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), nodeStartTimeout)
 	defer cancel()
-	if err := await(ctx, p, path, []*process{p}); err != nil {
+	if err := c.await(ctx, p, path, []*process{p}); err != nil {
 		return err
 	}
 	return c.describe()

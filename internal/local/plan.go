@@ -37,6 +37,9 @@ func (c *Cluster) plan(i int) Node {
 	if c.cfg.Zones > 0 {
 		n.Argv = append(n.Argv, "--zone", fmt.Sprintf("z%d", i%c.cfg.Zones+1))
 	}
+	if c.cfg.TLS {
+		n.Argv = append(n.Argv, "--certs", c.CertsDir())
+	}
 	if c.cfg.Args != nil {
 		n.Argv = append(n.Argv, c.cfg.Args(i)...)
 	}

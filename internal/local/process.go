@@ -16,6 +16,7 @@ import (
 
 const (
 	nodeStartTimeout = 2 * time.Minute
+	probeTimeout     = 10 * time.Second
 	pollInterval     = 20 * time.Millisecond
 	logTailBytes     = 2 << 10
 )
@@ -94,10 +95,10 @@ func (p *process) death() error {
 }
 
 // await polls a node until a path answers 200. It fails if any of the needed processes ends.
-func await(ctx context.Context, p *process, path string, needed []*process) error {
+func (c *Cluster) await(ctx context.Context, p *process, path string, needed []*process) error {
 	var last error
 	for {
-		err := probe(ctx, "http://"+p.HTTP+path)
+		err := c.probe(ctx, c.URL(p.Node)+path)
 		if err == nil {
 			return nil
 		}
@@ -117,14 +118,12 @@ func await(ctx context.Context, p *process, path string, needed []*process) erro
 	}
 }
 
-var prober = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
-func probe(ctx context.Context, url string) error {
+func (c *Cluster) probe(ctx context.Context, url string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	resp, err := prober.Do(req)
+	resp, err := c.prober.Do(req)
 	if err != nil {
 		return err
 	}

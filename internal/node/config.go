@@ -26,6 +26,11 @@ type Config struct {
 	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.
 	PeerProxy string
 
+	// CertsDir, unless empty, switches on TLS and credentials. Without it a node
+	// listens only on loopback, unless Insecure is set.
+	CertsDir string
+	Insecure bool
+
 	Lanes       int
 	MemoryBytes int64
 
@@ -69,12 +74,18 @@ type port struct {
 
 // listen binds an address. If that is every interface, and nothing else is
 // advertised, others are told to use the host.
-func listen(flag, address, advertised, host string) (port, error) {
+func (c *Config) listen(flag, address, advertised, host string) (port, error) {
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return port{}, fmt.Errorf("%w; stop what holds the port, or choose another with --%s", err, flag)
 	}
-	if bound := l.Addr().(*net.TCPAddr); advertised == "" {
+	bound := l.Addr().(*net.TCPAddr)
+	if !bound.IP.IsLoopback() && c.CertsDir == "" && !c.Insecure {
+		_ = l.Close()
+		return port{}, fmt.Errorf("--%s %s would let anyone on the network read and write everything; "+
+			"give --certs (see `ledgerline certs`), or accept that with --insecure", flag, address)
+	}
+	if advertised == "" {
 		if !bound.IP.IsUnspecified() {
 			host, _, _ = net.SplitHostPort(address)
 		}

@@ -151,7 +151,7 @@ func (n *node) dialSelf(ctx context.Context, h *host.Host) (*client.Client, erro
 		return n.dialer.Dial(ctx, address)
 	}
 	return client.Dial(ctx, client.Config{
-		Addresses: []string{self.Address}, View: h.View,
+		Addresses: []string{self.Address}, View: h.View, TLS: n.dialer.TLS,
 		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
 	})
 }

@@ -5,6 +5,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/folder"
 	"github.com/ledgerline/ledgerline/internal/server"
 	"github.com/ledgerline/ledgerline/internal/transport"
@@ -69,21 +71,28 @@ func runStore(ctx context.Context, cfg Config) error {
 
 // run opens the ports, and keeps them open for as long as the node lives.
 func (n *node) run(ctx context.Context) error {
+	var serving, dialling *tls.Config
+	if n.CertsDir != "" {
+		var err error
+		if serving, dialling, err = certs.LoadNode(n.CertsDir); err != nil {
+			return err
+		}
+	}
 	host, _ := os.Hostname()
-	grpcPort, err := listen("listen", n.Listen, n.Advertise, host)
+	grpcPort, err := n.listen("listen", n.Listen, n.Advertise, host)
 	if err != nil {
 		return err
 	}
 	defer grpcPort.Close()
 	host, _, _ = net.SplitHostPort(grpcPort.advertised)
-	httpPort, err := listen("http", n.HTTP, n.AdvertiseHTTP, host)
+	httpPort, err := n.listen("http", n.HTTP, n.AdvertiseHTTP, host)
 	if err != nil {
 		return err
 	}
 	defer httpPort.Close()
 
 	n.ownAddress = grpcPort.Addr().String()
-	n.dialer = &transport.Dialer{Proxy: n.PeerProxy}
+	n.dialer = &transport.Dialer{Proxy: n.PeerProxy, TLS: dialling}
 	n.transport = transport.New(&wire.Identity{
 		Cluster:  n.folder.Cluster,
 		Run:      folder.RandomID(),
@@ -94,7 +103,7 @@ func (n *node) run(ctx context.Context) error {
 		},
 	}, n.dialer, n.Log)
 	defer n.transport.Close()
-	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, Log: n.Log})
+	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, TLS: serving, Log: n.Log})
 	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))
 
 	g, life := errgroup.WithContext(ctx)

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/access"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -24,24 +26,28 @@ type admin struct {
 }
 
 func (a admin) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Delta, error) {
-	b, err := a.attached()
+	b, rights, err := a.authorize(ctx, access.AllTables, api.Grant_NONE)
 	if err != nil {
 		return nil, err
 	}
 	view := b.Host.View()
-	nothingNew := &api.Delta{Cluster: view.Cluster, Since: req.Since, Version: req.Since}
+	delta := &api.Delta{Cluster: view.Cluster, Since: req.Since, Version: req.Since}
 	if req.Fresh {
 		reply, err := a.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: req}})
-		if err != nil || reply.GetDelta() != nil {
-			return reply.GetDelta(), err
+		if err != nil {
+			return nil, err
 		}
+		delta = cmp.Or(reply.GetDelta(), delta)
 	} else if view.Version > req.Since {
-		return view.Whole(), nil
+		delta = view.Whole()
 	}
-	return nothingNew, nil
+	return rights.Redact(delta), nil
 }
 
 func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
+	if _, _, err := a.authorize(ctx, access.Altered(req), api.Grant_ADMIN); err != nil {
+		return nil, err
+	}
 	for req.RequestId == 0 {
 		req.RequestId = rand.Uint64()
 	}
@@ -50,12 +56,15 @@ func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRepl
 }
 
 func (a admin) IndexStatus(ctx context.Context, req *api.IndexName) (*api.IndexStatusReply, error) {
+	if _, _, err := a.authorize(ctx, req.Table, api.Grant_READ); err != nil {
+		return nil, err
+	}
 	reply, err := a.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_IndexStatus{IndexStatus: req}})
 	return reply.GetIndexStatus(), err
 }
 
-func (a admin) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusReply, error) {
-	b, err := a.attached()
+func (a admin) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusReply, error) {
+	b, _, err := a.authorize(ctx, access.AllTables, api.Grant_READ)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/access"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -36,6 +37,7 @@ const repliesTag = 1<<3 | byte(protowire.BytesType)
 // put replies in the outbox, and the stream's handler sends them.
 type session struct {
 	host   Host
+	caller access.Caller
 	stream api.Records_DirectServer
 	outbox *rpc.Outbox
 	// sent is signalled after each batch of replies.
@@ -59,7 +61,10 @@ func (r records) Direct(stream api.Records_DirectServer) error {
 	}
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	s := &session{host: b.Host, stream: stream, outbox: rpc.NewOutbox(), sent: make(chan struct{}, 1), end: end}
+	s := &session{
+		host: b.Host, caller: callerOf(ctx), stream: stream,
+		outbox: rpc.NewOutbox(), sent: make(chan struct{}, 1), end: end,
+	}
 	// The reader cannot be waited for: only the handler's return interrupts it.
 	go func() { end(s.read(ctx)) }()
 	return except(io.EOF, s.write(ctx))
@@ -122,11 +127,11 @@ func (s *session) write(ctx context.Context) error {
 func (s *session) submit(direct *api.DirectRequest) {
 	id, size := direct.Id, int64(direct.SizeVT())
 	req, err := shardRequest(direct)
-	if req != nil && (s.inFlight.Load() >= maxInFlight || s.inFlightBytes.Load() >= maxInFlightBytes) {
-		req, err = nil, overloaded("this connection has too many requests in flight")
+	if req != nil {
+		err = s.refusal(direct)
 	}
 	s.inFlight.Add(1)
-	if req == nil {
+	if req == nil || err != nil {
 		s.put(&api.DirectReply{Id: id, Error: err})
 		return
 	}
@@ -135,6 +140,14 @@ func (s *session) submit(direct *api.DirectRequest) {
 		s.inFlightBytes.Add(-size)
 		s.put(&api.DirectReply{Id: id, Error: r.Error, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()})
 	})
+}
+
+func (s *session) refusal(req *api.DirectRequest) *api.Error {
+	if s.inFlight.Load() >= maxInFlight || s.inFlightBytes.Load() >= maxInFlightBytes {
+		return overloaded("this connection has too many requests in flight")
+	}
+	// This is asked anew each time, so that revoking a key also stops its open streams.
+	return s.caller.CheckDirect(s.host.View(), req)
 }
 
 // put serializes a reply straight into the next batch.

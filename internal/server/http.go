@@ -23,15 +23,20 @@ const (
 
 func (s *Server) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, nil) })
 	mux.HandleFunc("GET /readyz", s.readyz)
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	v1 := httpapi.New(gateway{records{Server: s}, admin{Server: s}})
-	mux.Handle("/v1/", s.attachedHandler(func(*Backend) http.Handler { return v1 }))
-	mux.Handle("/", s.attachedHandler(func(b *Backend) http.Handler { return b.Pages }))
+	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
+		verdict(w, s.clusterReady(r.Context()))
+	}))
+	// The API's methods check for themselves which table they are asked about.
+	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(gateway{records{Server: s}, admin{Server: s}}).ServeHTTP))
+	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, pprof.Index))
+	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
+	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
+	mux.Handle("/debug/pprof/trace", s.guard(api.Grant_ADMIN, pprof.Trace))
+	mux.Handle("/", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
+		s.backend.Load().Pages.ServeHTTP(w, r)
+	}))
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
 		Handler:           httpapi.Guard(mux, ownName),
@@ -59,39 +64,16 @@ func (g gateway) Catalog(ctx context.Context) (*api.Delta, error) {
 	return whole, err
 }
 
-func (s *Server) attachedHandler(handler func(*Backend) http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		b, err := s.attached()
-		if err != nil {
-			httpapi.Refuse(w, err)
-			return
-		}
-		if err := s.admit(); err != nil {
-			httpapi.Refuse(w, err)
-			return
-		}
-		defer s.leave()
-		handler(b).ServeHTTP(w, r)
-	}
-}
-
-// readyz says whether this node takes requests, which it does while the catalog
-// is down. With ?cluster it also wants every node up and a leader for every shard.
-func (s *Server) readyz(w http.ResponseWriter, r *http.Request) {
+// readyz says whether this node takes requests, which it does while the catalog is down.
+func (s *Server) readyz(w http.ResponseWriter, _ *http.Request) {
 	_, err := s.attached()
 	if s.stopping.Load() {
 		err = api.Errorf(api.Error_UNAVAILABLE, "this node is stopping")
 	}
-	if err == nil && r.URL.Query().Has("cluster") {
-		err = s.clusterReady(r.Context())
-	}
-	if err != nil {
-		httpapi.Refuse(w, err)
-		return
-	}
-	fmt.Fprintln(w, "ok")
+	verdict(w, err)
 }
 
+// clusterReady wants the catalog and every node up, and a leader for every shard.
 func (s *Server) clusterReady(ctx context.Context) error {
 	status, err := s.catalogStatus(ctx)
 	if err != nil {
@@ -108,4 +90,12 @@ func (s *Server) clusterReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func verdict(w http.ResponseWriter, err error) {
+	if err != nil {
+		httpapi.Refuse(w, err)
+		return
+	}
+	fmt.Fprintln(w, "ok")
 }

@@ -15,25 +15,25 @@ type records struct {
 }
 
 func (r records) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	return relay(ctx, r.Server, (*client.Client).Write, req)
+	return relay(ctx, r.Server, api.Grant_WRITE, (*client.Client).Write, req)
 }
 
 func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
-	return relay(ctx, r.Server, (*client.Client).Get, req)
+	return relay(ctx, r.Server, api.Grant_READ, (*client.Client).Get, req)
 }
 
 func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	return relay(ctx, r.Server, (*client.Client).Scan, req)
+	return relay(ctx, r.Server, api.Grant_READ, (*client.Client).Scan, req)
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	return relay(ctx, r.Server, (*client.Client).Query, req)
+	return relay(ctx, r.Server, api.Grant_READ, (*client.Client).Query, req)
 }
 
-func relay[Request, Reply any](ctx context.Context, s *Server,
-	call func(*client.Client, context.Context, *Request) (*Reply, error), req *Request,
+func relay[Request interface{ GetTable() string }, Reply any](ctx context.Context, s *Server, right api.Grant_Right,
+	call func(*client.Client, context.Context, Request) (*Reply, error), req Request,
 ) (*Reply, error) {
-	b, err := s.attached()
+	b, _, err := s.authorize(ctx, req.GetTable(), right)
 	if err != nil {
 		return nil, err
 	}

@@ -9,11 +9,11 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -66,7 +66,9 @@ type Backend struct {
 type Config struct {
 	Transport *transport.Transport
 	Dialer    *transport.Dialer
-	Log       *slog.Logger
+	// TLS, unless nil, secures both ports, and makes every caller need credentials.
+	TLS *tls.Config
+	Log *slog.Logger
 }
 
 // Server serves one node.
@@ -85,6 +87,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, health: health.NewServer()}
 	s.grpc = grpc.NewServer(
+		grpc.Creds(rpc.Credentials(cfg.TLS)),
 		grpc.ForceServerCodecV2(rpc.Codec{}),
 		grpc.MaxRecvMsgSize(transport.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -95,10 +98,10 @@ func New(cfg Config) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	api.RegisterRecordsServer(registrar{s}, records{Server: s})
-	api.RegisterAdminServer(registrar{s}, admin{Server: s})
-	wire.RegisterPeerServer(registrar{s}, peer{Server: s})
-	cfg.Transport.Register(registrar{s})
+	api.RegisterRecordsServer(registrar{s, s.clientsDoor}, records{Server: s})
+	api.RegisterAdminServer(registrar{s, s.clientsDoor}, admin{Server: s})
+	wire.RegisterPeerServer(registrar{s, s.nodesDoor}, peer{Server: s})
+	cfg.Transport.Register(registrar{s, s.nodesDoor})
 	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	grpc_health_v1.RegisterHealthServer(s.grpc, s.health)
 	reflection.Register(s.grpc)
@@ -114,13 +117,18 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
+	grpcListener = netutil.LimitListener(grpcListener, maxConnections)
+	httpListener = netutil.LimitListener(httpListener, maxConnections)
+	if s.TLS != nil {
+		httpListener = tls.NewListener(httpListener, s.TLS)
+	}
 	var g errgroup.Group
 	g.Go(func() error {
 		defer s.http.Close()
-		return except(grpc.ErrServerStopped, s.grpc.Serve(netutil.LimitListener(grpcListener, maxConnections)))
+		return except(grpc.ErrServerStopped, s.grpc.Serve(grpcListener))
 	})
 	g.Go(func() error {
-		err := except(http.ErrServerClosed, s.http.Serve(netutil.LimitListener(httpListener, maxConnections)))
+		err := except(http.ErrServerClosed, s.http.Serve(httpListener))
 		if err != nil {
 			s.grpc.Stop()
 		}
@@ -173,46 +181,6 @@ func (s *Server) admit() *api.Error {
 }
 
 func (s *Server) leave() { s.calls.Add(-1) }
-
-// registrar gives every method of a service the same treatment.
-type registrar struct{ *Server }
-
-func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
-	desc := *service
-	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
-	for i, m := range service.Methods {
-		desc.Methods[i].Handler = r.unary(m.Handler)
-	}
-	for i, m := range service.Streams {
-		desc.Streams[i].Handler = func(impl any, stream grpc.ServerStream) error {
-			return rpc.ToStatus(m.Handler(impl, stream))
-		}
-	}
-	r.grpc.RegisterService(&desc, impl)
-}
-
-func (s *Server) unary(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(impl any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		if err := s.admit(); err != nil {
-			return nil, rpc.ToStatus(err)
-		}
-		defer s.leave()
-		reply, err := handler(impl, ctx, func(req any) error { return decode(receive, req) }, nil)
-		return reply, rpc.ToStatus(err)
-	}
-}
-
-// decode receives a request. Left to gRPC, a malformed one would be "internal".
-func decode(receive func(any) error, req any) error {
-	var data rpc.Raw
-	if err := receive(&data); err != nil {
-		return err
-	}
-	if err := rpc.Decode(data, req); err != nil {
-		return api.Errorf(api.Error_INVALID, "the request is malformed protobuf: %v", err)
-	}
-	return nil
-}
 
 func overloaded(why string) *api.Error {
 	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", why)

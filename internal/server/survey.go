@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/access"
 	"github.com/ledgerline/ledgerline/internal/catalog"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -38,7 +39,7 @@ func (s *Server) inspect(ctx context.Context, cluster uint64, nodes []*api.Node)
 
 // GiveUp gives up every store that has had the name and does not answer.
 func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
-	b, err := a.attached()
+	b, _, err := a.authorize(ctx, access.AllTables, api.Grant_ADMIN)
 	if err != nil {
 		return nil, err
 	}

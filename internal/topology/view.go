@@ -21,6 +21,9 @@ type View struct {
 	tables map[uint32]*api.Table
 	shards map[uint32]*api.Shard
 	named  map[string]*api.Table
+
+	apiKeys map[uint32]*api.APIKey
+	hashed  map[string]*api.APIKey
 }
 
 // Apply returns the view that a delta leads to. That is v itself if the delta
@@ -40,6 +43,11 @@ func (v *View) Apply(d *api.Delta) *View {
 		tables:  merge(from.tables, d.Tables, d.RemovedTables),
 		shards:  merge(from.shards, d.Shards, d.RemovedShards),
 		named:   map[string]*api.Table{},
+		apiKeys: merge(from.apiKeys, d.ApiKeys, d.RemovedApiKeys),
+		hashed:  map[string]*api.APIKey{},
+	}
+	for _, k := range next.apiKeys {
+		next.hashed[string(k.Hash)] = k
 	}
 	for _, t := range next.tables {
 		if !t.Dropping {
@@ -51,7 +59,10 @@ func (v *View) Apply(d *api.Delta) *View {
 
 // Whole returns the delta that makes v from nothing.
 func (v *View) Whole() *api.Delta {
-	return &api.Delta{Cluster: v.Cluster, Version: v.Version, Nodes: v.Nodes(), Tables: v.Tables(), Shards: v.Shards()}
+	return &api.Delta{
+		Cluster: v.Cluster, Version: v.Version,
+		Nodes: v.Nodes(), Tables: v.Tables(), Shards: v.Shards(), ApiKeys: v.APIKeys(),
+	}
 }
 
 // Node returns a node, or nil.
@@ -65,6 +76,15 @@ func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
 
 // Shard returns a shard, or nil.
 func (v *View) Shard(id uint32) *api.Shard { return v.shards[id] }
+
+// APIKey returns an API key, or nil.
+func (v *View) APIKey(id uint32) *api.APIKey { return v.apiKeys[id] }
+
+// APIKeyHashed returns the API key whose secret has a hash, or nil.
+func (v *View) APIKeyHashed(hash []byte) *api.APIKey { return v.hashed[string(hash)] }
+
+// APIKeys returns all API keys, by id.
+func (v *View) APIKeys() []*api.APIKey { return sorted(v.apiKeys) }
 
 // Nodes returns all nodes, by id.
 func (v *View) Nodes() []*api.Node { return sorted(v.nodes) }

@@ -3,12 +3,12 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -21,6 +21,8 @@ const MaxMessageBytes = 64 << 20
 type Dialer struct {
 	// Proxy, unless empty, is the HTTP CONNECT proxy through which they go.
 	Proxy string
+	// TLS, unless nil, secures them.
+	TLS *tls.Config
 }
 
 // Dial opens a TCP connection.
@@ -55,7 +57,7 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 func (d *Dialer) connect(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(d.Dial),
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(rpc.Credentials(d.TLS)),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpc.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20),
 		// Little comes back on these connections, and a node may have hundreds.

@@ -512,6 +512,7 @@ type LastIds struct {
 	Build         uint32                 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
 	Shard         uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	Replica       uint64                 `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
+	ApiKey        uint32                 `protobuf:"varint,6,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +578,13 @@ func (x *LastIds) GetShard() uint32 {
 func (x *LastIds) GetReplica() uint64 {
 	if x != nil {
 		return x.Replica
+	}
+	return 0
+}
+
+func (x *LastIds) GetApiKey() uint32 {
+	if x != nil {
+		return x.ApiKey
 	}
 	return 0
 }
@@ -767,13 +775,14 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x1d.ledgerline.wire.AlterOutcomeR\boutcomes\"y\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x1d.ledgerline.wire.AlterOutcomeR\boutcomes\"\x92\x01\n" +
 	"\aLastIds\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\rR\x05table\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\rR\x05build\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
-	"\areplica\x18\x05 \x01(\x04R\areplica\"\x87\x01\n" +
+	"\areplica\x18\x05 \x01(\x04R\areplica\x12\x17\n" +
+	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\x87\x01\n" +
 	"\fAlterOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +

@@ -280,6 +280,7 @@ func (m *LastIds) CloneVT() *LastIds {
 	r.Build = m.Build
 	r.Shard = m.Shard
 	r.Replica = m.Replica
+	r.ApiKey = m.ApiKey
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -752,6 +753,9 @@ func (this *LastIds) EqualVT(that *LastIds) bool {
 		return false
 	}
 	if this.Replica != that.Replica {
+		return false
+	}
+	if this.ApiKey != that.ApiKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1466,6 +1470,11 @@ func (m *LastIds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApiKey != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApiKey))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Replica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replica))
 		i--
@@ -1912,6 +1921,9 @@ func (m *LastIds) SizeVT() (n int) {
 	}
 	if m.Replica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replica))
+	}
+	if m.ApiKey != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApiKey))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3314,6 +3326,25 @@ func (m *LastIds) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Replica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApiKey", wireType)
+			}
+			m.ApiKey = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApiKey |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4973,6 +5004,25 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Replica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApiKey", wireType)
+			}
+			m.ApiKey = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApiKey |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,48 @@
+package access
+
+import (
+	"crypto/sha256"
+	"regexp"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const maxGrants = 256
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,255}$`)
+
+// CheckKey refuses an API key that is not well formed.
+func CheckKey(key *api.APIKey) *api.Error {
+	switch {
+	case !validName.MatchString(key.GetName()):
+		return api.Errorf(api.Error_INVALID, "an API key's name must be 1 to 255 letters, digits, '_', '.' or '-'")
+	case len(key.Hash) != sha256.Size:
+		return api.Errorf(api.Error_INVALID, "an API key's hash must be the SHA-256 of its secret")
+	case len(key.Grants) == 0 || len(key.Grants) > maxGrants:
+		return api.Errorf(api.Error_INVALID, "an API key needs 1 to %d grants", maxGrants)
+	}
+	for _, g := range key.Grants {
+		if err := checkGrant(g); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ParseGrant reads a grant such as "orders:write" or "*:read".
+func ParseGrant(text string) (*api.Grant, *api.Error) {
+	table, right, _ := strings.Cut(text, ":")
+	g := &api.Grant{Table: table, Right: api.Grant_Right(api.Grant_Right_value[strings.ToUpper(right)])}
+	return g, checkGrant(g)
+}
+
+// FormatGrant undoes ParseGrant.
+func FormatGrant(g *api.Grant) string { return g.Table + ":" + strings.ToLower(g.Right.String()) }
+
+func checkGrant(g *api.Grant) *api.Error {
+	if g.Right < api.Grant_READ || g.Right > api.Grant_ADMIN || g.Table != AllTables && !validName.MatchString(g.Table) {
+		return api.Errorf(api.Error_INVALID, "a grant is a table's name or *, then :read, :write or :admin")
+	}
+	return nil
+}

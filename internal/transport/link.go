@@ -6,14 +6,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-// FramesService is the gRPC service that carries frames. Its one stream begins
-// with a Hello and a Welcome. Then frames go out, and empty messages come back
-// to acknowledge them.
-const FramesService = "ledgerline.wire.Frames"
-
-var framesStream = grpc.StreamDesc{StreamName: "Carry", ClientStreams: true, ServerStreams: true}
 
 // link is one end of a connection.
 type link struct {
@@ -41,15 +35,18 @@ func (d *Dialer) openLink(ctx context.Context, address string) (link, error) {
 		return link{}, err
 	}
 	l := link{close: func() { _ = conn.Close() }}
-	if l.stream, err = conn.NewStream(ctx, &framesStream, "/"+FramesService+"/"+framesStream.StreamName); err != nil {
+	if l.stream, err = wire.NewFramesClient(conn).Carry(ctx); err != nil {
 		l.close()
 	}
 	return l, err
 }
 
 // Register lets a gRPC server that uses rpc.Codec take frames.
-func (t *Transport) Register(s grpc.ServiceRegistrar) {
-	desc := framesStream
-	desc.Handler = func(_ any, stream grpc.ServerStream) error { return t.serve(link{stream: stream}) }
-	s.RegisterService(&grpc.ServiceDesc{ServiceName: FramesService, Streams: []grpc.StreamDesc{desc}}, nil)
+func (t *Transport) Register(s grpc.ServiceRegistrar) { wire.RegisterFramesServer(s, frames{t: t}) }
+
+type frames struct {
+	wire.UnsafeFramesServer
+	t *Transport
 }
+
+func (f frames) Carry(stream wire.Frames_CarryServer) error { return f.t.serve(link{stream: stream}) }

@@ -242,3 +242,105 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "internal/wire/peer.proto",
 }
+
+const (
+	Frames_Carry_FullMethodName = "/ledgerline.wire.Frames/Carry"
+)
+
+// FramesClient is the client API for Frames service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Frames has one stream. It begins with a Hello and a Welcome. Then frames go
+// out, and empty messages come back to acknowledge them.
+type FramesClient interface {
+	Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Hello, Welcome], error)
+}
+
+type framesClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewFramesClient(cc grpc.ClientConnInterface) FramesClient {
+	return &framesClient{cc}
+}
+
+func (c *framesClient) Carry(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Hello, Welcome], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Frames_ServiceDesc.Streams[0], Frames_Carry_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Hello, Welcome]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Frames_CarryClient = grpc.BidiStreamingClient[Hello, Welcome]
+
+// FramesServer is the server API for Frames service.
+// All implementations must embed UnimplementedFramesServer
+// for forward compatibility.
+//
+// Frames has one stream. It begins with a Hello and a Welcome. Then frames go
+// out, and empty messages come back to acknowledge them.
+type FramesServer interface {
+	Carry(grpc.BidiStreamingServer[Hello, Welcome]) error
+	mustEmbedUnimplementedFramesServer()
+}
+
+// UnimplementedFramesServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedFramesServer struct{}
+
+func (UnimplementedFramesServer) Carry(grpc.BidiStreamingServer[Hello, Welcome]) error {
+	return status.Error(codes.Unimplemented, "method Carry not implemented")
+}
+func (UnimplementedFramesServer) mustEmbedUnimplementedFramesServer() {}
+func (UnimplementedFramesServer) testEmbeddedByValue()                {}
+
+// UnsafeFramesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to FramesServer will
+// result in compilation errors.
+type UnsafeFramesServer interface {
+	mustEmbedUnimplementedFramesServer()
+}
+
+func RegisterFramesServer(s grpc.ServiceRegistrar, srv FramesServer) {
+	// If the following call panics, it indicates UnimplementedFramesServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Frames_ServiceDesc, srv)
+}
+
+func _Frames_Carry_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(FramesServer).Carry(&grpc.GenericServerStream[Hello, Welcome]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Frames_CarryServer = grpc.BidiStreamingServer[Hello, Welcome]
+
+// Frames_ServiceDesc is the grpc.ServiceDesc for Frames service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Frames_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "ledgerline.wire.Frames",
+	HandlerType: (*FramesServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Carry",
+			Handler:       _Frames_Carry_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
+	Metadata: "internal/wire/peer.proto",
+}

@@ -822,6 +822,7 @@ type NodeStatus struct {
 	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
 	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders       uint32                 `protobuf:"varint,4,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Traffic       *Traffic               `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +885,136 @@ func (x *NodeStatus) GetLeaders() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// Traffic is what clients have asked of a node's shards in the last second or so.
+type Traffic struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reads  []*Latency             `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	Writes []*Latency             `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The requests that the store could not serve, as opposed to those it refused rightly.
+	FailuresPerSecond float32 `protobuf:"fixed32,3,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Traffic) GetReads() []*Latency {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Traffic) GetWrites() []*Latency {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Traffic) GetFailuresPerSecond() float32 {
+	if x != nil {
+		return x.FailuresPerSecond
+	}
+	return 0
+}
+
+// Latency is one bucket of a histogram. Empty ones are left out.
+type Latency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        float32                `protobuf:"fixed32,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs          float32                `protobuf:"fixed32,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	PerSecond     float32                `protobuf:"fixed32,3,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Latency) Reset() {
+	*x = Latency{}
+	mi := &file_api_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latency) ProtoMessage() {}
+
+func (x *Latency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latency.ProtoReflect.Descriptor instead.
+func (*Latency) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Latency) GetFromMs() float32 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Latency) GetToMs() float32 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *Latency) GetPerSecond() float32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -899,7 +1030,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1042,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1055,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -964,7 +1095,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1107,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1120,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GiveUpRequest) GetNode() string {
@@ -1008,7 +1139,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1151,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1164,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -1110,13 +1241,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x19.ledgerline.v1.NodeStatusR\x05nodes\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.ledgerline.v1.ShardStatusR\x06shards\x129\n" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\"{\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\"\xad\x01\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x18\n" +
-	"\aleaders\x18\x04 \x01(\rR\aleaders\"\x9d\x01\n" +
+	"\aleaders\x18\x04 \x01(\rR\aleaders\x120\n" +
+	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\x97\x01\n" +
+	"\aTraffic\x12,\n" +
+	"\x05reads\x18\x01 \x03(\v2\x16.ledgerline.v1.LatencyR\x05reads\x12.\n" +
+	"\x06writes\x18\x02 \x03(\v2\x16.ledgerline.v1.LatencyR\x06writes\x12.\n" +
+	"\x13failures_per_second\x18\x03 \x01(\x02R\x11failuresPerSecond\"V\n" +
+	"\aLatency\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x02R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x02 \x01(\x02R\x04toMs\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x03 \x01(\x02R\tperSecond\"\x9d\x01\n" +
 	"\vShardStatus\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.ledgerline.v1.ShardR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12)\n" +
@@ -1147,7 +1288,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_admin_proto_goTypes = []any{
 	(*CatalogRequest)(nil),   // 0: ledgerline.v1.CatalogRequest
 	(*AlterRequest)(nil),     // 1: ledgerline.v1.AlterRequest
@@ -1160,16 +1301,18 @@ var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),    // 8: ledgerline.v1.StatusRequest
 	(*StatusReply)(nil),      // 9: ledgerline.v1.StatusReply
 	(*NodeStatus)(nil),       // 10: ledgerline.v1.NodeStatus
-	(*ShardStatus)(nil),      // 11: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),    // 12: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),      // 13: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),           // 14: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),  // 15: ledgerline.v1.IndexDefinition
-	(*Index)(nil),            // 16: ledgerline.v1.Index
-	(*Spread)(nil),           // 17: ledgerline.v1.Spread
-	(*Node)(nil),             // 18: ledgerline.v1.Node
-	(*Shard)(nil),            // 19: ledgerline.v1.Shard
-	(*Delta)(nil),            // 20: ledgerline.v1.Delta
+	(*Traffic)(nil),          // 11: ledgerline.v1.Traffic
+	(*Latency)(nil),          // 12: ledgerline.v1.Latency
+	(*ShardStatus)(nil),      // 13: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),    // 14: ledgerline.v1.GiveUpRequest
+	(*GiveUpReply)(nil),      // 15: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),           // 16: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),  // 17: ledgerline.v1.IndexDefinition
+	(*Index)(nil),            // 18: ledgerline.v1.Index
+	(*Spread)(nil),           // 19: ledgerline.v1.Spread
+	(*Node)(nil),             // 20: ledgerline.v1.Node
+	(*Shard)(nil),            // 21: ledgerline.v1.Shard
+	(*Delta)(nil),            // 22: ledgerline.v1.Delta
 }
 var file_api_admin_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -1178,32 +1321,35 @@ var file_api_admin_proto_depIdxs = []int32{
 	4,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
 	4,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
 	5,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	14, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	16, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	4,  // 7: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	15, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	17, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
 	4,  // 9: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	16, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	17, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	18, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	19, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
 	10, // 12: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	11, // 13: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	13, // 13: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	7,  // 14: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	18, // 15: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	19, // 16: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	0,  // 17: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	1,  // 18: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	4,  // 19: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	8,  // 20: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	12, // 21: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	20, // 22: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	6,  // 23: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	7,  // 24: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	9,  // 25: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	13, // 26: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 15: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	11, // 16: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	12, // 17: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	12, // 18: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	21, // 19: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	0,  // 20: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	1,  // 21: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	4,  // 22: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	8,  // 23: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	14, // 24: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	22, // 25: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	6,  // 26: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	7,  // 27: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	9,  // 28: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	15, // 29: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1232,7 +1378,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

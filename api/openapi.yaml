@@ -340,6 +340,7 @@ components:
         cluster: {type: string}
         catalog_up: {type: boolean}
         problems: {type: array, items: {type: string}, description: Empty when all is well.}
+        traffic: {$ref: "#/components/schemas/Traffic"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         indexes: *indexes
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
@@ -356,6 +357,15 @@ components:
         up: {type: boolean}
         replicas: *integer
         leaders: *integer
+        traffic: {$ref: "#/components/schemas/Traffic"}
+    Traffic:
+      type: object
+      description: The last second's requests, timed at the nodes that served them.
+      required: [reads, writes, failures_per_second]
+      properties:
+        reads: &rate {type: object, required: [per_second, p99_ms], properties: {per_second: {type: number}, p99_ms: {type: [number, "null"]}}}
+        writes: *rate
+        failures_per_second: {type: number}
     Shard:
       type: object
       description: Nodes are named by their ids.

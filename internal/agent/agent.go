@@ -32,6 +32,8 @@ type Config struct {
 	Run  uint64
 	// Save stores the whole catalog, so that the node can start without it.
 	Save func(*api.Delta) error
+	// Traffic, if set, says how busy the node is.
+	Traffic func() *api.Traffic
 	// Expelled, if set, is called once if another store has taken this one's name.
 	Expelled func()
 }
@@ -93,6 +95,9 @@ func (a *agent) beat() {
 	if known := view.Node(a.Node.Id); known.GetAddress() != a.Node.Address ||
 		known.GetHttpAddress() != a.Node.HttpAddress || known.GetZone() != a.Node.Zone {
 		beat.Moved = a.Node
+	}
+	if a.Traffic != nil {
+		beat.Traffic = a.Traffic()
 	}
 	// The jitter parts nodes that were started, or poked, together.
 	a.due = now + beatInterval - time.Duration(a.env.Rand().Int64N(int64(beatInterval/5)))

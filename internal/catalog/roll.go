@@ -26,6 +26,7 @@ type Heard struct {
 	Replicas int
 	// By shard id.
 	Reports []*wire.Report
+	Traffic *api.Traffic
 }
 
 // census is what has been heard from the nodes that are up, by node id.
@@ -143,7 +144,7 @@ func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
 	}
 	c.at, c.sequence, c.held = r.env.Now(), beat.Sequence, beat.Version
 
-	h := Heard{Replicas: int(beat.Replicas)}
+	h := Heard{Replicas: int(beat.Replicas), Traffic: beat.Traffic}
 	if !beat.Whole {
 		h.Reports = r.heard[beat.Node].Reports
 	}

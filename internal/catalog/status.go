@@ -34,7 +34,9 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 	for _, n := range view.Nodes() {
 		// A node's own count also has the replicas that it has yet to delete.
 		replicas := max(held[n.Id], c[n.Id].Replicas)
-		status.Nodes = append(status.Nodes, &api.NodeStatus{Node: n, Up: c.up(n.Id), Replicas: uint32(replicas), Leaders: leaders[n.Id]})
+		status.Nodes = append(status.Nodes, &api.NodeStatus{
+			Node: n, Up: c.up(n.Id), Replicas: uint32(replicas), Leaders: leaders[n.Id], Traffic: c[n.Id].Traffic,
+		})
 	}
 	for _, t := range view.Tables() {
 		for _, x := range t.Indexes {

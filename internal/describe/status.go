@@ -12,6 +12,7 @@ type Status struct {
 	Cluster   string   `json:"cluster"`
 	CatalogUp bool     `json:"catalog_up"`
 	Problems  []string `json:"problems"`
+	Traffic   Traffic  `json:"traffic"`
 	Nodes     []Node   `json:"nodes"`
 	Indexes   []Index  `json:"indexes"`
 	Shards    []Shard  `json:"shards"`
@@ -19,15 +20,16 @@ type Status struct {
 
 // Node is a node and its share of the work.
 type Node struct {
-	ID       uint32 `json:"id"`
-	Name     string `json:"name"`
-	GRPC     string `json:"grpc"`
-	HTTP     string `json:"http"`
-	Zone     string `json:"zone"`
-	State    string `json:"state"`
-	Up       bool   `json:"up"`
-	Replicas uint32 `json:"replicas"`
-	Leaders  uint32 `json:"leaders"`
+	ID       uint32  `json:"id"`
+	Name     string  `json:"name"`
+	GRPC     string  `json:"grpc"`
+	HTTP     string  `json:"http"`
+	Zone     string  `json:"zone"`
+	State    string  `json:"state"`
+	Up       bool    `json:"up"`
+	Replicas uint32  `json:"replicas"`
+	Leaders  uint32  `json:"leaders"`
+	Traffic  Traffic `json:"traffic"`
 }
 
 // Shard names nodes by their ids.
@@ -45,6 +47,7 @@ type Shard struct {
 // NewStatus describes the cluster. It takes only names from the view.
 func NewStatus(view *topology.View, status *api.StatusReply) Status {
 	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Problems: status.Problems}
+	shown.Traffic = newTraffic(status.Nodes...)
 	for _, n := range status.Nodes {
 		shown.Nodes = append(shown.Nodes, newNode(n))
 	}
@@ -64,6 +67,7 @@ func newNode(status *api.NodeStatus) Node {
 	return Node{
 		ID: n.GetId(), Name: n.GetName(), GRPC: n.GetAddress(), HTTP: n.GetHttpAddress(), Zone: n.GetZone(),
 		State: strings.ToLower(n.GetState().String()), Up: status.Up, Replicas: status.Replicas, Leaders: status.Leaders,
+		Traffic: newTraffic(status),
 	}
 }
 

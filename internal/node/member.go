@@ -17,9 +17,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/agent"
 	"github.com/ledgerline/ledgerline/internal/budget"
 	"github.com/ledgerline/ledgerline/internal/catalog"
+	"github.com/ledgerline/ledgerline/internal/console"
 	"github.com/ledgerline/ledgerline/internal/host"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/server"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -74,15 +76,18 @@ func (n *node) place(ctx context.Context) (*wire.CatalogReply, error) {
 	return &wire.CatalogReply{Node: n.folder.Node, Delta: whole}, err
 }
 
-func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Store, engine kv.Engine) error {
+func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Store, engine *pebblekv.Engine) error {
 	self := n.transport.Identity()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	requests := metrics.NewRequests()
 	h, err := host.New(host.Config{
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine,
 		Open: n.openShard, Network: n.transport, Silence: n.Silence, Log: n.Log, Fatal: n.Fatal,
 		Agent: func(env shard.AgentEnv) shard.Agent {
-			return agent.New(env, agent.Config{Node: self.Node, Run: self.Run, Save: n.saveView, Expelled: func() { end(errReplaced) }})
+			return agent.New(env, agent.Config{
+				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
+			})
 		},
 	})
 	if err != nil {
@@ -94,7 +99,10 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	}
 	defer c.Close()
 	n.transport.Attach(h)
-	n.server.Attach(server.Backend{Host: h, Client: c, Pages: pages()})
+	pages := http.NewServeMux()
+	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Dir: n.Dir}))
+	pages.Handle("GET /", console.Handler())
+	n.server.Attach(server.Backend{Host: h, Client: c, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)
 
 	// The host outlives the context: it has to hand over, and to finish the last calls.
@@ -154,10 +162,4 @@ func (n *node) dialSelf(ctx context.Context, h *host.Host) (*client.Client, erro
 		Addresses: []string{self.Address}, View: h.View, TLS: n.dialer.TLS,
 		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
 	})
-}
-
-// pages serves the HTTP paths that are not the API.
-func pages() http.Handler {
-	mux := http.NewServeMux()
-	return mux
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/access"
+	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -36,10 +37,11 @@ const repliesTag = 1<<3 | byte(protowire.BytesType)
 // session is one Direct stream. One goroutine reads and submits requests, lanes
 // put replies in the outbox, and the stream's handler sends them.
 type session struct {
-	host   Host
-	caller access.Caller
-	stream api.Records_DirectServer
-	outbox *rpc.Outbox
+	host     Host
+	requests *metrics.Requests
+	caller   access.Caller
+	stream   api.Records_DirectServer
+	outbox   *rpc.Outbox
 	// sent is signalled after each batch of replies.
 	sent chan struct{}
 	end  context.CancelCauseFunc
@@ -62,7 +64,7 @@ func (r records) Direct(stream api.Records_DirectServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	s := &session{
-		host: b.Host, caller: callerOf(ctx), stream: stream,
+		host: b.Host, requests: b.Requests, caller: callerOf(ctx), stream: stream,
 		outbox: rpc.NewOutbox(), sent: make(chan struct{}, 1), end: end,
 	}
 	// The reader cannot be waited for: only the handler's return interrupts it.
@@ -136,7 +138,9 @@ func (s *session) submit(direct *api.DirectRequest) {
 		return
 	}
 	s.inFlightBytes.Add(size)
+	timer := s.requests.Start(req)
 	s.host.Submit(direct.Shard, req, func(r *wire.Reply) {
+		timer.Stop(r.Error)
 		s.inFlightBytes.Add(-size)
 		s.put(&api.DirectReply{Id: id, Error: r.Error, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()})
 	})

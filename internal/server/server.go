@@ -27,6 +27,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/transport"
@@ -56,8 +57,9 @@ type Host interface {
 
 // Backend is the part of a node that exists only once it has a cluster.
 type Backend struct {
-	Host   Host
-	Client *client.Client
+	Host     Host
+	Client   *client.Client
+	Requests *metrics.Requests
 	// Pages serves the HTTP paths that this package does not: metrics and the console.
 	Pages http.Handler
 }

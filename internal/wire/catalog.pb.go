@@ -344,7 +344,8 @@ type Heartbeat struct {
 	Reports []*Report `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
 	Ended   []uint32  `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// The node's addresses and zone, if its copy of the catalog has others.
-	Moved         *api.Node `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved         *api.Node    `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	Traffic       *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *Heartbeat) GetEnded() []uint32 {
 func (x *Heartbeat) GetMoved() *api.Node {
 	if x != nil {
 		return x.Moved
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetTraffic() *api.Traffic {
+	if x != nil {
+		return x.Traffic
 	}
 	return nil
 }
@@ -761,7 +769,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\x8d\x02\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xbf\x02\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
@@ -771,7 +779,9 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x121\n" +
 	"\areports\x18\a \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12\x14\n" +
 	"\x05ended\x18\b \x03(\rR\x05ended\x12)\n" +
-	"\x05moved\x18\t \x01(\v2\x13.ledgerline.v1.NodeR\x05moved\"\xa4\x01\n" +
+	"\x05moved\x18\t \x01(\v2\x13.ledgerline.v1.NodeR\x05moved\x120\n" +
+	"\atraffic\x18\n" +
+	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\xa4\x01\n" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +
@@ -828,6 +838,7 @@ var file_internal_wire_catalog_proto_goTypes = []any{
 	(*api.StatusReply)(nil),      // 15: ledgerline.v1.StatusReply
 	(*api.Node)(nil),             // 16: ledgerline.v1.Node
 	(*Report)(nil),               // 17: ledgerline.wire.Report
+	(*api.Traffic)(nil),          // 18: ledgerline.v1.Traffic
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
@@ -843,15 +854,16 @@ var file_internal_wire_catalog_proto_depIdxs = []int32{
 	16, // 10: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
 	17, // 11: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
 	16, // 12: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
-	12, // 13: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	5,  // 14: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	6,  // 15: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	5,  // 16: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 13: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
+	12, // 14: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	5,  // 15: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	6,  // 16: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	5,  // 17: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }

@@ -12,7 +12,7 @@ type queryBody struct {
 	Match  record.Doc  `json:"match"`
 	Range  sortRange   `json:"range"`
 	Filter []condition `json:"filter"`
-	Order  string      `json:"order"`
+	Order  *string     `json:"order"`
 	Limit  uint32      `json:"limit"`
 	Cursor string      `json:"cursor"`
 	Tokens []string    `json:"tokens"`
@@ -59,7 +59,7 @@ func (b queryBody) request(t target) (*api.QueryRequest, error) {
 	switch r := b.Range; {
 	case b.Match == nil:
 		return nil, missing("match")
-	case b.Order != "" && b.Order != "asc" && b.Order != "desc":
+	case b.Order != nil && *b.Order != "asc" && *b.Order != "desc":
 		return nil, invalid(`order must be "asc" or "desc"`)
 	case r.GT != nil && r.GTE != nil, r.LT != nil && r.LTE != nil:
 		return nil, invalid("range takes at most one of gt and gte, and one of lt and lte")
@@ -67,7 +67,7 @@ func (b queryBody) request(t target) (*api.QueryRequest, error) {
 	req := &api.QueryRequest{
 		Table: t.table, Index: t.index, Match: b.Match,
 		Lower: bound(b.Range.GT, b.Range.GTE), Upper: bound(b.Range.LT, b.Range.LTE),
-		Descending: b.Order == "desc", Limit: b.Limit, Cursor: b.Cursor, Tokens: b.Tokens, Full: b.Full,
+		Descending: b.Order != nil && *b.Order == "desc", Limit: b.Limit, Cursor: b.Cursor, Tokens: b.Tokens, Full: b.Full,
 	}
 	for _, c := range b.Filter {
 		op, known := operators[c.Op]

@@ -101,8 +101,19 @@ func decode(r *http.Request, into any) error {
 	case string(bytes.TrimSpace(text)) == "null":
 		return invalid("the body must be a JSON object")
 	}
-	return explain(json.Unmarshal(text, into, json.RejectUnknownMembers(true)))
+	return explain(json.Unmarshal(text, into, strictly))
 }
+
+// A null field is an absent one, but a null in a list must not pass for "".
+var strictly = json.JoinOptions(
+	json.RejectUnknownMembers(true),
+	json.WithUnmarshalers(json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *string) error {
+		if within, _ := d.StackIndex(d.StackDepth()); within == '[' && d.PeekKind() == 'n' {
+			return errors.New("null")
+		}
+		return errors.ErrUnsupported // decode it as usual
+	})),
+)
 
 // explain says what is wrong with a body in the caller's terms instead of Go's.
 func explain(err error) error {

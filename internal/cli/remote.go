@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -39,12 +40,19 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 	addresses := flags.String("addr", cmp.Or(os.Getenv(addressVariable), localAddresses), "gRPC addresses of some nodes, or set "+addressVariable)
 	timeout := flags.Duration("timeout", 5*time.Second, "how long one request may take")
 	asJSON := flags.Bool("json", false, "print JSON, as the HTTP API does")
+	addCredentials := credentialFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config := client.Config{Addresses: strings.Split(*addresses, ","), Timeout: *timeout}
+		if err := addCredentials(&config); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), max(maxDialTime, *timeout/3))
 		defer cancel()
-		c, err := client.Dial(ctx, client.Config{Addresses: strings.Split(*addresses, ","), Timeout: *timeout})
-		if err != nil {
-			return fmt.Errorf("%w\nName a node with --addr, or start a cluster with `ledgerline dev`", err)
+		c, err := client.Dial(ctx, config)
+		if errors.Is(err, client.ErrUnavailable) {
+			return fmt.Errorf("%w\nName a node with --addr, or start a cluster with `ledgerline dev`. One with TLS needs --certs", err)
+		} else if err != nil {
+			return err
 		}
 		defer c.Close()
 		return run(cmd.Context(), &remote{c, printer{cmd.OutOrStdout(), *asJSON}, cmd.InOrStdin(), cmd.ErrOrStderr()}, args)

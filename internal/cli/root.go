@@ -38,6 +38,7 @@ func rootCommand() *cobra.Command {
 		demoCommand(),
 		devCommand(),
 		nodeCommand(),
+		certsCommand(),
 	)
 	addGroup(root, "Look after a cluster:",
 		statusCommand(),
@@ -45,6 +46,7 @@ func rootCommand() *cobra.Command {
 		indexCommand(),
 		drainCommand(),
 		giveUpCommand(),
+		apiKeyCommand(),
 	)
 	addGroup(root, "Read and write records:",
 		getCommand(),

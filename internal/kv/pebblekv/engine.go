@@ -82,7 +82,7 @@ func (e *Engine) must(err error) {
 }
 
 // Space opens a space.
-func (e *Engine) Space(id uint64) kv.Space { return &space{keyspace: keyspace{e, id}} }
+func (e *Engine) Space(id uint64) kv.Space { return &space{view: view{engine: e, id: id, base: e.db}} }
 
 // Spaces lists the spaces that hold any key.
 func (e *Engine) Spaces() []uint64 {
@@ -92,7 +92,7 @@ func (e *Engine) Spaces() []uint64 {
 	for ok := it.First(); ok; {
 		id := binary.BigEndian.Uint64(it.Key())
 		ids = append(ids, id)
-		ok = id < math.MaxUint64 && it.SeekGE(keyspace{e, id + 1}.key(nil, nil))
+		ok = id < math.MaxUint64 && it.SeekGE(storedKey(nil, id+1, nil))
 	}
 	e.must(it.Close())
 	return ids

@@ -30,7 +30,7 @@ func (e *Engine) options() *pebble.Options {
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
 		// A stall would stop a whole lane, reads included. Slower reads are the lesser evil.
-		L0CompactionThreshold: 4,
+		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 200,
 		LBaseMaxBytes:         4 * memtable,
 		// Tables go to the disk in small steps, so that a sync of the Raft log
@@ -53,6 +53,7 @@ func (e *Engine) options() *pebble.Options {
 			},
 		},
 	}
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,

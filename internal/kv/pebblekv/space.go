@@ -14,138 +14,131 @@ import (
 // zero byte gives every space, even the last, a key that follows all of its own.
 const prefixBytes = 9
 
-// A keyspace reads one space from a database, a batch or a snapshot.
-type keyspace struct {
-	engine *Engine
-	id     uint64
+func storedKey(dst []byte, space uint64, key []byte) []byte {
+	return append(append(binary.BigEndian.AppendUint64(dst, space), 0), key...)
 }
 
-func (k keyspace) key(dst, key []byte) []byte {
-	return append(append(binary.BigEndian.AppendUint64(dst, k.id), 0), key...)
-}
-
-// bounds returns stored keys for a range. They lie end to end in buffer.
-func (k keyspace) bounds(dst, lo, hi []byte) (buffer, lower, upper []byte) {
-	buffer = k.key(k.key(dst, lo), hi)
-	lower, upper = buffer[:prefixBytes+len(lo)], buffer[prefixBytes+len(lo):]
+// storedRange returns false if the range is empty.
+func storedRange(space uint64, lo, hi []byte) (keyRange, bool) {
+	both := storedKey(storedKey(make([]byte, 0, 2*prefixBytes+len(lo)+len(hi)), space, lo), space, hi)
+	r := keyRange{both[:prefixBytes+len(lo)], both[prefixBytes+len(lo):]}
 	if hi == nil {
-		upper[prefixBytes-1] = 1
+		r.upper[prefixBytes-1] = 1
 	}
-	return buffer, lower, upper
+	return r, bytes.Compare(r.lower, r.upper) < 0
 }
 
-func (k keyspace) get(from pebble.Reader, key []byte) []byte {
-	value, closer, err := from.Get(key)
+// A view reads one space: pending writes on top of the database, or none on top of a snapshot.
+type view struct {
+	engine  *Engine
+	id      uint64
+	base    pebble.Reader
+	pending pending
+}
+
+func (v *view) get(key []byte) []byte {
+	if i, found := v.pending.search(key); found {
+		return append([]byte(nil), v.pending.value(v.pending.writes[i])...)
+	}
+	if v.pending.isCleared(key) {
+		return nil
+	}
+	value, closer, err := v.base.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
-	k.engine.must(err)
+	v.engine.must(err)
 	value = bytes.Clone(value)
-	k.engine.must(closer.Close())
+	v.engine.must(closer.Close())
 	return value
 }
 
-func (k keyspace) scan(from pebble.Reader, lower, upper []byte, reverse bool, visit func(key, value []byte) bool) {
-	if bytes.Compare(lower, upper) >= 0 {
+// Scan merges the pending writes with the stored keys.
+func (v *view) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
+	r, ok := storedRange(v.id, lo, hi)
+	if !ok {
 		return
 	}
-	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	k.engine.must(err)
-	first, next := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	it, err := v.base.NewIter(&pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper})
+	v.engine.must(err)
+	p := &v.pending
+	i, end := p.span(r)
+	first, next, step := (*pebble.Iterator).First, (*pebble.Iterator).Next, 1
 	if reverse {
-		first, next = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+		first, next, step, i, end = (*pebble.Iterator).Last, (*pebble.Iterator).Prev, -1, end-1, i-1
 	}
-	for ok := first(it); ok; ok = next(it) {
-		value, err := it.ValueAndErr()
-		k.engine.must(err)
-		if !visit(it.Key()[prefixBytes:], value) {
-			break
+	for stored, more := first(it), true; more && (stored || i != end); {
+		// An iterator that fails must not look like one that has ended.
+		order := -1 // of the pending write, against the stored key
+		if !stored {
+			v.engine.must(it.Error())
+		} else if order = 1; i != end {
+			order = step * bytes.Compare(p.key(p.writes[i]), it.Key())
+		}
+		if order <= 0 {
+			value := p.value(p.writes[i])
+			more = len(value) == 0 || visit(p.key(p.writes[i])[prefixBytes:], value)
+			i += step
+		} else if !p.isCleared(it.Key()) {
+			value, err := it.ValueAndErr()
+			v.engine.must(err)
+			more = visit(it.Key()[prefixBytes:], value)
+		}
+		if more && order >= 0 {
+			stored = next(it)
 		}
 	}
-	k.engine.must(it.Close())
+	v.engine.must(it.Close())
 }
 
 type space struct {
-	keyspace
-	batch *pebble.Batch // nil while nothing is pending, so that reads skip it
-	// scratch holds stored keys. Pebble copies them, so a visitor may read too.
+	view
 	scratch []byte
 }
 
 func (s *space) stored(key []byte) []byte {
-	s.scratch = s.key(s.scratch[:0], key)
+	s.scratch = storedKey(s.scratch[:0], s.id, key)
 	return s.scratch
 }
 
-func (s *space) storedBounds(lo, hi []byte) (lower, upper []byte) {
-	s.scratch, lower, upper = s.bounds(s.scratch[:0], lo, hi)
-	return lower, upper
-}
-
-func (s *space) reader() pebble.Reader {
-	if s.batch != nil {
-		return s.batch
-	}
-	return s.engine.db
-}
-
-func (s *space) writer() *pebble.Batch {
-	if s.batch == nil {
-		s.batch = s.engine.db.NewIndexedBatch()
-	}
-	return s.batch
-}
-
-func (s *space) Get(key []byte) []byte { return s.get(s.reader(), s.stored(key)) }
-
-func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
-	lower, upper := s.storedBounds(lo, hi)
-	s.scan(s.reader(), lower, upper, reverse, visit)
-}
-
-func (s *space) Set(key, value []byte) { s.engine.must(s.writer().Set(s.stored(key), value, nil)) }
-
-func (s *space) Delete(key []byte) { s.engine.must(s.writer().Delete(s.stored(key), nil)) }
+func (s *space) Get(key []byte) []byte { return s.get(s.stored(key)) }
+func (s *space) Set(key, value []byte) { s.pending.set(s.stored(key), value) }
+func (s *space) Delete(key []byte)     { s.pending.set(s.stored(key), nil) }
+func (s *space) Pending() int          { return len(s.pending.bytes) }
+func (s *space) Close()                { s.pending = pending{} }
 
 func (s *space) DeleteRange(lo, hi []byte) {
-	if lower, upper := s.storedBounds(lo, hi); bytes.Compare(lower, upper) < 0 {
-		s.engine.must(s.writer().DeleteRange(lower, upper, nil))
+	if r, ok := storedRange(s.id, lo, hi); ok {
+		s.pending.clear(r)
 	}
-}
-
-func (s *space) Pending() int {
-	if s.batch == nil {
-		return 0
-	}
-	return s.batch.Len()
 }
 
 func (s *space) Commit() {
-	if s.batch != nil {
-		s.engine.must(s.batch.Commit(pebble.NoSync))
-		s.Close()
+	p, must := &s.pending, s.engine.must
+	if len(p.bytes) == 0 {
+		return
 	}
-}
-
-func (s *space) Close() {
-	if s.batch != nil {
-		s.engine.must(s.batch.Close())
-		s.batch = nil
+	batch := s.engine.db.NewBatch()
+	for _, r := range p.cleared {
+		must(batch.DeleteRange(r.lower, r.upper, nil))
 	}
+	for _, w := range p.writes {
+		if value := p.value(w); len(value) > 0 {
+			must(batch.Set(p.key(w), value, nil))
+		} else {
+			must(batch.Delete(p.key(w), nil))
+		}
+	}
+	must(batch.Commit(pebble.NoSync))
+	must(batch.Close())
+	p.reset()
 }
 
-func (s *space) Snapshot() kv.Snapshot { return snapshot{s.keyspace, s.engine.db.NewSnapshot()} }
-
-type snapshot struct {
-	keyspace
-	view *pebble.Snapshot
+func (s *space) Snapshot() kv.Snapshot {
+	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}}
 }
 
-func (s snapshot) Get(key []byte) []byte { return s.get(s.view, s.key(nil, key)) }
+type snapshot struct{ view }
 
-func (s snapshot) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
-	_, lower, upper := s.bounds(nil, lo, hi)
-	s.scan(s.view, lower, upper, reverse, visit)
-}
-
-func (s snapshot) Close() { s.engine.must(s.view.Close()) }
+func (s *snapshot) Get(key []byte) []byte { return s.get(storedKey(nil, s.id, key)) }
+func (s *snapshot) Close()                { s.engine.must(s.base.Close()) }

@@ -1,0 +1,76 @@
+package pebblekv
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// pending holds a space's writes until they are committed: for each key the last
+// one alone, in key order. Pebble inserts a sorted batch much faster than a
+// random one, and a few hundred keys in a slice are searched faster than in its
+// indexed batch.
+type pending struct {
+	bytes  []byte
+	writes []write
+	// cleared are deleted ranges. They are older than any of the writes in them.
+	cleared []keyRange
+}
+
+// A write's key is bytes[start:value], and its value bytes[value:end]. An empty
+// value deletes the key.
+type write struct{ start, value, end uint32 }
+
+type keyRange struct{ lower, upper []byte }
+
+func (r keyRange) contains(key []byte) bool {
+	return bytes.Compare(key, r.lower) >= 0 && bytes.Compare(key, r.upper) < 0
+}
+
+func (p *pending) key(w write) []byte   { return p.bytes[w.start:w.value:w.value] }
+func (p *pending) value(w write) []byte { return p.bytes[w.value:w.end:w.end] }
+
+// search returns the place of the first write at or after a key.
+func (p *pending) search(key []byte) (i int, found bool) {
+	i = sort.Search(len(p.writes), func(i int) bool { return bytes.Compare(p.key(p.writes[i]), key) >= 0 })
+	return i, i < len(p.writes) && bytes.Equal(p.key(p.writes[i]), key)
+}
+
+func (p *pending) span(r keyRange) (from, to int) {
+	from, _ = p.search(r.lower)
+	to, _ = p.search(r.upper)
+	return from, to
+}
+
+func (p *pending) isCleared(key []byte) bool {
+	return slices.ContainsFunc(p.cleared, func(r keyRange) bool { return r.contains(key) })
+}
+
+func (p *pending) set(key, value []byte) {
+	start := uint32(len(p.bytes))
+	p.bytes = append(append(p.bytes, key...), value...)
+	w := write{start, start + uint32(len(key)), uint32(len(p.bytes))}
+	if i, found := p.search(key); found {
+		p.writes[i] = w
+	} else {
+		p.writes = slices.Insert(p.writes, i, w)
+	}
+}
+
+func (p *pending) clear(r keyRange) {
+	from, to := p.span(r)
+	p.writes = slices.Delete(p.writes, from, to)
+	p.bytes = append(append(p.bytes, r.lower...), r.upper...)
+	kept := p.bytes[len(p.bytes)-len(r.lower)-len(r.upper):]
+	p.cleared = append(p.cleared, keyRange{kept[:len(r.lower)], kept[len(r.lower):]})
+}
+
+// maxIdleBytes is the largest buffer that a space keeps between commits.
+const maxIdleBytes = 64 << 10
+
+func (p *pending) reset() {
+	if cap(p.bytes) > maxIdleBytes {
+		*p = pending{}
+	}
+	p.bytes, p.writes, p.cleared = p.bytes[:0], p.writes[:0], nil
+}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/check"
 	"github.com/ledgerline/ledgerline/internal/history"
 )
 
@@ -51,7 +52,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	done := 0
-	err = Script(ctx, cfg, func(lab *Lab) error {
+	err = play(ctx, cfg, mixDemands, func(lab *Lab) error {
 		load, stop := context.WithCancel(ctx)
 		defer stop()
 		loaded := make(chan error, 1)
@@ -68,8 +69,13 @@ func Run(ctx context.Context, cfg Config) error {
 	return err
 }
 
-// Script is Run with a story of the caller's in place of the mix and the drawn faults.
+// Script is Run with a story of the caller's in place of the mix and the drawn
+// faults. The story must itself say which of its calls have to succeed.
 func Script(ctx context.Context, cfg Config, story func(*Lab) error) error {
+	return play(ctx, cfg, check.Options{Audited: true}, story)
+}
+
+func play(ctx context.Context, cfg Config, demands check.Options, story func(*Lab) error) error {
 	if err := os.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return err
 	}
@@ -88,7 +94,7 @@ func Script(ctx context.Context, cfg Config, story func(*Lab) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(trouble, Check(cfg.Out, []string{path}, 0, filepath.Join(cfg.Dir, "timeline.txt")))
+	return errors.Join(trouble, judge(cfg.Out, []string{path}, 0, demands))
 }
 
 // Record sends the workload to a cluster whose faults are someone else's doing,

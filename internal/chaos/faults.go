@@ -12,7 +12,7 @@ import (
 var faults = []fault{
 	{"kill-leader", 3, func(n *nemesis) (string, func()) { return n.kill(n.leader()) }},
 	{"kill-majority", 1, func(n *nemesis) (string, func()) { return n.kill(n.some(n.Size()/2 + 1)...) }},
-	{"kill-all", 1, func(n *nemesis) (string, func()) { return n.kill(n.all()...) }},
+	{"kill-all", 1, func(n *nemesis) (string, func()) { return n.kill(n.All()...) }},
 	{"stop", 1, (*nemesis).stop},
 	{"freeze", 3, func(n *nemesis) (string, func()) { return n.freeze(n.some(1 + n.aim.IntN(2))...) }},
 	{"away", 1, (*nemesis).away},

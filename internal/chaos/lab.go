@@ -152,11 +152,12 @@ func (lab *Lab) Revive(nodes ...int) {
 
 // Heal disarms every failpoint and revives every node.
 func (lab *Lab) Heal() {
-	lab.Disarm(lab.all()...)
-	lab.Revive(lab.all()...)
+	lab.Disarm(lab.All()...)
+	lab.Revive(lab.All()...)
 }
 
-func (lab *Lab) all() []int {
+// All lists the nodes.
+func (lab *Lab) All() []int {
 	nodes := make([]int, lab.Size())
 	for i := range nodes {
 		nodes[i] = i
@@ -212,6 +213,20 @@ func (lab *Lab) whole(ctx context.Context) error {
 		lab.status = status
 	}
 	return workload.Whole(status)
+}
+
+// Leader returns the node that leads a shard, if the cluster is whole and that
+// node is the one that should lead, so that it is not about to hand over.
+func (lab *Lab) Leader(ctx context.Context, shard uint32) (int, error) {
+	if err := lab.whole(ctx); err != nil {
+		return 0, err
+	}
+	for _, s := range lab.status.Shards {
+		if s.Shard.Id == shard && s.Leader == s.Shard.PreferredLeader {
+			return lab.replicas(s)[0], nil
+		}
+	}
+	return 0, fmt.Errorf("shard %d is not led by its preferred leader", shard)
 }
 
 // replicas returns the nodes that had a shard at the last status, its leader first.

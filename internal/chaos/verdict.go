@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,9 +17,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/history"
 )
 
-// minAnswered is the least share of each kind of call, and of the run's time,
-// that must succeed. Faults are in force for about three quarters of a run.
-const minAnswered = 0.3
+// mixDemands is what a run of the mix must show. Faults are in force for about
+// three quarters of it, and many of them take a majority.
+var mixDemands = check.Options{MinAnswered: 0.3, Audited: true}
 
 // record saves the history of a run in a new file, even if the run fails.
 func record(path string, run func(*history.Recorder) error) error {
@@ -45,9 +46,13 @@ func load(path string) (*history.History, error) {
 }
 
 // Check holds saved histories, taken together, to every promise. Uncertainty is
-// how far any recorder's clock may have been from the true time. Unless
-// timeline is empty, a timeline is written there.
-func Check(out io.Writer, paths []string, uncertainty time.Duration, timeline string) error {
+// how far any recorder's clock may have been from the true time. It writes
+// timeline.txt beside the first history.
+func Check(out io.Writer, paths []string, uncertainty time.Duration) error {
+	return judge(out, paths, uncertainty, mixDemands)
+}
+
+func judge(out io.Writer, paths []string, uncertainty time.Duration, demands check.Options) error {
 	var parts []*history.History
 	for _, path := range paths {
 		h, err := load(path)
@@ -57,11 +62,9 @@ func Check(out io.Writer, paths []string, uncertainty time.Duration, timeline st
 		parts = append(parts, h)
 	}
 	h := history.Merge(uncertainty, parts...)
-	report := check.History(h, check.Options{MinAnswered: minAnswered, Audited: true})
+	report := check.History(h, demands)
 	fmt.Fprintf(out, "%v\n%d calls, %d violations\n", report, len(h.Ops), len(report.Violations))
-	if timeline == "" {
-		return report.Err()
-	}
+	timeline := filepath.Join(filepath.Dir(paths[0]), "timeline.txt")
 	return errors.Join(report.Err(), os.WriteFile(timeline, tell(h, report), 0o644))
 }
 

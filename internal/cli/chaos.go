@@ -34,7 +34,7 @@ in DIR, and after a failure the nodes' folders do too.
 
 With --addr it only sends the mix and records, and the faults are yours to cause.
 Several machines may record at once: give them one seed and each its own --part,
-and once all have ended, run one more with --duration 0 --audit.`,
+and once all have ended, run one more part with --duration 0 --audit.`,
 		Example: `  ledgerline chaos --duration 3m --seed 7
   ledgerline chaos --faults kill-leader,kill-majority,kill-all --nodes 5 --shards 30
   ledgerline chaos --addr db1:7100,db2:7100 --seed 7 --duration 5m --audit --dir run7
@@ -64,7 +64,7 @@ func (o *chaosOptions) run(cmd *cobra.Command, files []string) error {
 		return errors.New("--check needs files, and nothing else takes any")
 	}
 	if o.check {
-		return chaos.Check(o.Out, files, o.uncertainty, filepath.Join(filepath.Dir(files[0]), "timeline.txt"))
+		return chaos.Check(o.Out, files, o.uncertainty)
 	}
 	if min(o.Workload.Rate, o.Workload.Clients, o.Workload.Shards) < 1 {
 		return errors.New("--rate, --clients and --shards must each be at least 1")

@@ -89,15 +89,15 @@ func (w *Workload) create(ctx context.Context) error {
 		}
 	}
 	for _, create := range w.first {
-		if built, err := w.awaitBuild(ctx, create.Name); err != nil || built.State != api.Index_READY {
+		if built, err := w.AwaitBuild(ctx, create.Name); err != nil || built.State != api.Index_READY {
 			return fmt.Errorf("index %s over an empty table is not ready: %v %v", create.Name.Index, built.GetFailure(), err)
 		}
 	}
 	return nil
 }
 
-// awaitBuild returns an index once it is ready or has failed.
-func (w *Workload) awaitBuild(ctx context.Context, name *api.IndexName) (index *api.Index, err error) {
+// AwaitBuild returns an index once it is ready or has failed.
+func (w *Workload) AwaitBuild(ctx context.Context, name *api.IndexName) (index *api.Index, err error) {
 	err = Await(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
@@ -151,7 +151,7 @@ func (w *Workload) build(run context.Context, rng *rand.Rand, create *api.Create
 		Sleep(run, between(rng, time.Second, 4*time.Second))
 		_ = w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: name}})
 	}
-	built, err := w.awaitBuild(ctx, name)
+	built, err := w.AwaitBuild(ctx, name)
 	if err != nil {
 		return fmt.Errorf("a build is stuck: %w", err)
 	}

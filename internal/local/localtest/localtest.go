@@ -25,8 +25,8 @@ const (
 	logTailBytes = 4 << 10
 )
 
-// Binary builds the ledgerline command, with the race detector if the test has
-// it, and returns its path.
+// Binary builds the ledgerline command, with failpoints, and with the race
+// detector if the test has it, and returns its path.
 func Binary(t testing.TB) string {
 	t.Helper()
 	path, err := build()
@@ -112,7 +112,7 @@ var build = sync.OnceValues(func() (string, error) {
 	defer lock.Close()
 
 	path := filepath.Join(dir, "ledgerline")
-	cmd := exec.Command("go", "build", race, "-buildvcs=false", "-o", path, "github.com/ledgerline/ledgerline/cmd/ledgerline")
+	cmd := exec.Command("go", "build", race, "-tags=failpoints", "-buildvcs=false", "-o", path, "github.com/ledgerline/ledgerline/cmd/ledgerline")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build ledgerline: %w\n%s", err, out)
 	}

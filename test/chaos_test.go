@@ -1,0 +1,58 @@
+package test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/chaos"
+	"github.com/ledgerline/ledgerline/internal/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// smallChaos fits two cores with the race detector on.
+func smallChaos(t *testing.T, seed uint64) chaos.Config {
+	return chaos.Config{
+		Workload: workload.Config{Seed: seed, Shards: 12, Clients: 32, Rate: 100},
+		Nodes:    4, Dir: t.TempDir(), Binary: localtest.Binary(t), Failpoints: true, Out: t.Output(),
+	}
+}
+
+func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
+	cfg := smallChaos(t, 1)
+	cfg.Duration = 45 * time.Second
+	if err := chaos.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestKeysAreLinearizableThroughKills(t *testing.T) {
+	cfg := smallChaos(t, 2)
+	cfg.Duration, cfg.Faults = 25*time.Second, []string{"kill-leader", "kill-majority", "kill-all"}
+	if err := chaos.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestChaosKnowsEveryFailpoint(t *testing.T) {
+	call := regexp.MustCompile(`failpoint\.(?:Hit|Skip)\("([^"]+)"\)`)
+	var inCode []string
+	err := filepath.WalkDir("../internal", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".go" {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range call.FindAllSubmatch(source, -1) {
+			inCode = append(inCode, string(match[1]))
+		}
+		return err
+	})
+	slices.Sort(inCode)
+	if known := slices.Sorted(slices.Values(chaos.Failpoints)); err != nil || !slices.Equal(slices.Compact(inCode), known) {
+		t.Fatalf("the code has %v, and chaos knows %v (%v)", inCode, known, err)
+	}
+}

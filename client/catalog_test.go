@@ -1,0 +1,147 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+func TestCopyIsRefreshedBeforeItRefuses(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Tables[0].Indexes[1].State = api.Index_BUILDING
+	c := f.dial(patient)
+	_, err := c.Query(t.Context(), query("x"))
+	wantError(t, err, ErrIndexNotReady)
+	_, err = c.Query(t.Context(), query("y"))
+	wantError(t, err, ErrNotFound)
+	_, err = c.Get(t.Context(), &api.GetRequest{Table: "t"})
+	wantError(t, err, ErrInvalid)
+
+	f.alter(func(d *api.Delta) { d.Tables[0].Indexes[1].State = api.Index_READY })
+	_, err = c.Query(t.Context(), query("x"))
+	wantError(t, err, nil)
+	f.alter(func(d *api.Delta) { d.Tables[0].Name = "new" })
+	_, err = c.Get(t.Context(), &api.GetRequest{Table: "new", Key: key(1)})
+	wantError(t, err, nil)
+}
+
+func TestWhileTheCatalogIsDown(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Tables[0].Indexes[1].State = api.Index_BUILDING
+	f.catalogDown = true
+	c := f.dial(patient)
+	var calls sync.WaitGroup
+	for index, want := range map[string]error{"u": nil, "x": ErrIndexNotReady, "y": ErrUnavailable} {
+		calls.Go(func() {
+			if _, err := c.Query(t.Context(), query(index)); !errors.Is(err, want) {
+				t.Errorf("index %s: got %v, want %v", index, err, want)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestRefreshesAreShared(t *testing.T) {
+	f := newFake(t)
+	c := f.dial(patient)
+	began := time.Now()
+	var calls sync.WaitGroup
+	for range 1000 {
+		calls.Go(func() { c.Query(t.Context(), query("y")) })
+	}
+	calls.Wait()
+	f.with(func() {
+		if most := 1 + int(time.Since(began)/refreshGap); f.freshReads > most {
+			t.Errorf("the catalog was read %d times, and %d is the most", f.freshReads, most)
+		}
+	})
+}
+
+func TestFollowsATableThatWasCreatedAgain(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(node uint32, req *api.DirectRequest) *api.DirectReply {
+		if req.Shard == 2 {
+			return refusal(api.Error_SHARD_GONE, false)
+		}
+		return ledBy(2)(node, req)
+	}
+	c := f.dial(patient)
+	f.alter(func(d *api.Delta) { d.Tables[0].Id, d.Tables[0].Ranges[0].Shard = 2, 5 })
+	_, err := c.Get(t.Context(), get())
+	wantError(t, err, nil)
+}
+
+func TestSeesItsOwnChange(t *testing.T) {
+	f := newFake(t)
+	c := f.dial(patient)
+	wantError(t, c.Table("t").Drop(t.Context()), nil)
+	_, err := c.Write(t.Context(), put())
+	wantError(t, err, ErrNotFound)
+}
+
+func TestDialsPastFrozenAndDeadNodes(t *testing.T) {
+	f := newFake(t)
+	f.frozen[1] = true
+	f.servers[2].Stop()
+	for range 3 {
+		f.dial(patient)
+	}
+}
+
+func TestGivenViewNeedsNoCatalog(t *testing.T) {
+	f := newFake(t)
+	f.catalogDown, f.copied = true, &api.Delta{}
+	view := new(topology.View).Apply(f.catalog)
+	_, err := f.dial(Config{View: func() *topology.View { return view }}).Get(t.Context(), get())
+	wantError(t, err, nil)
+}
+
+func TestScanFillsPagesAcrossShards(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Tables[0].Ranges = []*api.Range{{Shard: 5}, {Shard: 6, Start: 10}, {Shard: 7, Start: 20}, {Shard: 8, Start: math.MaxUint64}}
+	held := map[uint32][]string{5: {"a", "b", "c"}, 7: {"d"}, 8: {"e", "f", "g"}}
+	f.answer = func(_ uint32, req *api.DirectRequest) *api.DirectReply {
+		page := &api.ScanReply{}
+		for _, name := range held[req.Shard] {
+			if name <= string(req.Scan.Cursor) {
+				continue
+			} else if n := len(page.Records); n == int(req.Scan.Limit) {
+				page.Cursor = page.Records[n-1]
+				break
+			}
+			page.Records = append(page.Records, []byte(name))
+		}
+		return &api.DirectReply{Scan: page}
+	}
+	c := f.dial(patient)
+	var pages []string
+	var cursors [][]byte
+	for req := (&api.ScanRequest{Table: "t", Limit: 2}); ; {
+		reply, err := c.Scan(t.Context(), req)
+		wantError(t, err, nil)
+		pages = append(pages, fmt.Sprintf("%s", reply.Records))
+		if req.Cursor = reply.Cursor; req.Cursor == nil {
+			break
+		}
+		cursors = append(cursors, req.Cursor)
+	}
+	if want := []string{"[a b]", "[c d]", "[e f]", "[g]"}; !slices.Equal(pages, want) {
+		t.Errorf("got %v, want %v", pages, want)
+	}
+
+	for i := range cursors[0] {
+		damaged := slices.Clone(cursors[0])
+		damaged[i]++
+		_, err := c.Scan(t.Context(), &api.ScanRequest{Table: "t", Cursor: damaged})
+		wantError(t, err, ErrInvalid)
+	}
+	_, err := c.Scan(t.Context(), &api.ScanRequest{Table: "t", Cursor: scanCursor{table: fakeTable + 1}.encode()})
+	wantError(t, err, ErrInvalid)
+}

@@ -1,0 +1,236 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+const (
+	fakeCluster = 77
+	// Table "t" has shard 2, its unique index "u" shard 3, and its index "x" shard 4.
+	fakeTable = 1
+)
+
+// fake is three nodes that speak the real protocol, and answer as a test tells them to.
+type fake struct {
+	testing.TB
+	servers map[uint32]*grpc.Server
+
+	mu sync.Mutex
+	// catalog is what its leader has, and copied what the nodes have heard.
+	catalog, copied *api.Delta
+	catalogDown     bool
+	freshReads      int
+	frozen          map[uint32]bool
+	// answer returns nil to leave a request unanswered.
+	answer func(node uint32, req *api.DirectRequest) *api.DirectReply
+	seen   []seen
+	forget bool
+}
+
+type seen struct {
+	node uint32
+	*api.DirectRequest
+}
+
+func newFake(t testing.TB) *fake {
+	f := &fake{TB: t, servers: map[uint32]*grpc.Server{}, frozen: map[uint32]bool{}, answer: ledBy(1)}
+	index := func(build uint32, name string, unique bool) *api.Index {
+		return &api.Index{
+			Build: build, Name: name, State: api.Index_READY, Ranges: []*api.Range{{Shard: 2 + build}},
+			Definition: &api.IndexDefinition{Partition: []string{"id"}, Unique: unique},
+		}
+	}
+	f.catalog = &api.Delta{Cluster: fakeCluster, Version: 1, Tables: []*api.Table{{
+		Id: fakeTable, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}},
+		Indexes: []*api.Index{index(1, "u", true), index(2, "x", false)},
+	}}}
+	for shard := uint32(2); shard <= 9; shard++ {
+		f.catalog.Shards = append(f.catalog.Shards, &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}})
+	}
+	for id := uint32(1); id <= 3; id++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := grpc.NewServer(grpc.ForceServerCodecV2(rpc.Codec{}), grpc.WaitForHandlers(true))
+		api.RegisterRecordsServer(server, fakeNode{fake: f, id: id})
+		api.RegisterAdminServer(server, fakeNode{fake: f, id: id})
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		f.servers[id] = server
+		f.catalog.Nodes = append(f.catalog.Nodes, &api.Node{Id: id, Name: fmt.Sprint("n", id), Address: listener.Addr().String()})
+	}
+	f.copied = f.catalog
+	return f
+}
+
+// patient is for tests that count tries: no node is suspected, however slow the machine.
+var patient = Config{Silence: time.Hour}
+
+func (f *fake) dial(config Config) *Client {
+	f.Helper()
+	config.Timeout = 20 * time.Second
+	for _, node := range f.catalog.Nodes {
+		config.Addresses = append(config.Addresses, node.Address)
+	}
+	c, err := Dial(f.Context(), config)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (f *fake) with(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+// alter changes the catalog, without the nodes hearing of it.
+func (f *fake) alter(change func(*api.Delta)) {
+	f.with(func() {
+		f.catalog = f.catalog.CloneVT()
+		f.catalog.Version++
+		change(f.catalog)
+	})
+}
+
+// requests returns what the nodes have received, but for pings.
+func (f *fake) requests() (all []seen) {
+	f.with(func() { all = slices.Clone(f.seen) })
+	return all
+}
+
+func (f *fake) await(what string, holds func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// ledBy answers as a healthy shard does. A version tells which node served.
+func ledBy(leader uint32) func(uint32, *api.DirectRequest) *api.DirectReply {
+	return func(node uint32, _ *api.DirectRequest) *api.DirectReply {
+		if node != leader {
+			return notLeader(leader)
+		}
+		return served(node)
+	}
+}
+
+func served(node uint32) *api.DirectReply {
+	version := uint64(node)
+	return &api.DirectReply{Write: &api.WriteReply{Version: version}, Get: &api.GetReply{Version: version}, Query: &api.QueryReply{Versions: []uint64{version}}}
+}
+
+func notLeader(hint uint32) *api.DirectReply {
+	return &api.DirectReply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}}
+}
+
+func refusal(code api.Error_Code, logged bool) *api.DirectReply {
+	return &api.DirectReply{Error: &api.Error{Code: code, Message: "no", Logged: logged}}
+}
+
+type fakeNode struct {
+	api.UnimplementedRecordsServer
+	api.UnimplementedAdminServer
+	*fake
+	id uint32
+}
+
+func (n fakeNode) Direct(stream api.Records_DirectServer) error {
+	for {
+		in, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		var out api.DirectReplies
+		n.with(func() {
+			for _, req := range in.Requests {
+				reply := &api.DirectReply{}
+				if req.Shard != 0 && !n.forget {
+					n.seen = append(n.seen, seen{n.id, req})
+				}
+				if n.frozen[n.id] {
+					continue
+				}
+				if req.Shard != 0 {
+					reply = n.answer(n.id, req)
+				}
+				if reply != nil {
+					reply.Id, out.Replies = req.Id, append(out.Replies, reply)
+				}
+			}
+		})
+		if len(out.Replies) > 0 {
+			stream.Send(&out)
+		}
+	}
+}
+
+func (n fakeNode) Catalog(ctx context.Context, req *api.CatalogRequest) (delta *api.Delta, err error) {
+	n.with(func() {
+		switch {
+		case n.frozen[n.id]:
+		case !req.Fresh:
+			delta = n.copied
+		case n.catalogDown:
+			err = rpc.ToStatus(api.Errorf(api.Error_UNAVAILABLE, "the catalog is down"))
+		default:
+			n.freshReads++
+			delta = n.catalog
+		}
+	})
+	if delta == nil && err == nil {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return delta, err
+}
+
+func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.AlterReply, _ error) {
+	n.alter(func(d *api.Delta) {
+		d.Tables = slices.DeleteFunc(d.Tables, func(t *api.Table) bool { return t.Name == req.GetDropTable() })
+		reply = &api.AlterReply{Version: d.Version}
+	})
+	return reply, nil
+}
+
+func key(id int64) record.Doc { return record.Doc{}.With("id", record.Int(id)) }
+
+func put() *api.WriteRequest { return &api.WriteRequest{Table: "t", Fields: key(1)} }
+
+func get() *api.GetRequest { return &api.GetRequest{Table: "t", Key: key(1)} }
+
+func query(index string) *api.QueryRequest {
+	return &api.QueryRequest{Table: "t", Index: index, Match: key(1)}
+}
+
+func within(t testing.TB, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func wantError(t testing.TB, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got %v, want %v", err, want)
+	}
+}

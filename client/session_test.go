@@ -1,0 +1,59 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/token"
+)
+
+func TestSessionNamesOnlyWhatItMust(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Tables = append(f.catalog.Tables, &api.Table{Id: 2, Name: "other"})
+	lsn, lag := uint64(0), new(uint32(10))
+	f.answer = func(_ uint32, req *api.DirectRequest) *api.DirectReply {
+		if req.Write != nil {
+			lsn++
+		}
+		return &api.DirectReply{Write: &api.WriteReply{Token: token.Encode(fakeCluster, fakeTable, 2, lsn)}, Query: &api.QueryReply{LagMs: lag}}
+	}
+	s := f.dial(patient).Session()
+	wantTokens := func(want ...string) {
+		t.Helper()
+		f.with(func() { f.seen = nil })
+		_, err := s.Table("t").Index("x").Page(t.Context(), Query{Match: Fields{"id": 1}})
+		wantError(t, err, nil)
+		var got []string
+		for _, req := range f.requests() {
+			got = append(got, append(req.Query.GetTokens(), "")[0])
+		}
+		if got = slices.Compact(got); !slices.Equal(got, want) {
+			t.Errorf("the queries had the tokens %q, want %q", got, want)
+		}
+	}
+	wantTokens("")
+
+	for range 3 {
+		_, err := s.Table("t").Put(t.Context(), Fields{"id": 1})
+		wantError(t, err, nil)
+	}
+	ofOtherTable, latest := token.Encode(fakeCluster, 2, 9, 1), token.Encode(fakeCluster, fakeTable, 2, lsn)
+	wantError(t, s.Add(ofOtherTable), nil)
+	wantError(t, s.Add(token.Encode(fakeCluster, fakeTable, 2, 1)), nil)
+	wantTokens(latest)
+	if all, _ := token.Merge(latest, ofOtherTable); s.Token() != all {
+		t.Errorf("the session's token is %s, want %s", s.Token(), all)
+	}
+
+	// An old write is named only if the lag does not vouch for it.
+	s.writes[0].seen = s.writes[0].seen.Add(-2 * recent)
+	wantTokens("")
+	for _, doubtful := range []*uint32{nil, new(uint32(60_000))} {
+		f.with(func() { lag = doubtful })
+		wantTokens("", latest)
+	}
+
+	wantError(t, s.Add("damaged"), ErrInvalid)
+	wantError(t, s.Add(token.Encode(fakeCluster+1, fakeTable, 2, 1)), ErrInvalid)
+}

@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/quillmart"
+)
+
+// Churn runs the mix for long, at half of the capacity, and compares its end
+// with its beginning. Then it puts closed orders ahead of a merchant's open ones.
+func (r *Runner) Churn(ctx context.Context, closed int64) (*report.Result, error) {
+	rate, err := r.share(ctx, 0.5)
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.measure(ctx, r.even("churn", "", rate, r.Duration))
+	if err != nil {
+		return nil, err
+	}
+	churnFigures(result)
+	if r.Part.Count > 1 || closed == 0 {
+		return result, nil
+	}
+
+	// The quietest merchant has no history to step over yet.
+	merchant := r.Size.Merchants
+	var waits [2]report.Waits
+	for i, orders := range []int64{2 * quillmart.PageRows, closed} {
+		if err := r.generator.Pile(ctx, merchant, orders, i == 0); err != nil {
+			return nil, err
+		}
+		sleepUntil(ctx, time.Now().Add(rest))
+		waits[i] = r.generator.TimePage(merchant, rest)
+	}
+	result.Note("closed_orders_ahead", float64(closed))
+	result.Note("clean_page_p50_ms", waits[0].P50)
+	result.Note("page_behind_closed_p50_ms", waits[1].P50)
+	result.Note("page_behind_closed_p99_ms", waits[1].P99)
+	result.AtMost("page_behind_closed_ratio", ratio(waits[1].P50, waits[0].P50), 2)
+	return result, nil
+}
+
+func churnFigures(r *report.Result) {
+	n := len(r.Series)
+	minute := max(1, min(60, n/2))
+	first, last := r.Series.Cut(0, minute), r.Series.Cut(n-minute, n)
+	r.Note("first_minute_lookup_p99_ms", lookupP99(first))
+	r.Note("last_minute_lookup_p99_ms", lookupP99(last))
+	r.AtMost("lookup_p99_ratio", ratio(lookupP99(last), lookupP99(first)), 1.5)
+	writes := []report.Kind{report.Create, report.Close, report.Update}
+	r.AtMost("write_p99_ratio", ratio(last.Waits(writes...).P99, first.Waits(writes...).P99), 1.5)
+	for _, at := range []struct {
+		name   string
+		second int
+	}{{"first_minute", minute - 1}, {"halfway", n / 2}, {"end", n - 1}} {
+		r.Note(at.name+"_memory_mib", float64(r.Series[at.second].ServerRSS>>20))
+		r.Note(at.name+"_disk_mib", float64(r.Series[at.second].ServerDisk>>20))
+	}
+}

@@ -1,0 +1,131 @@
+package report
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Second is one second of a run.
+type Second struct {
+	// Answered counts the operations that got their answer in this second.
+	Answered int64 `json:"answered"`
+	// Waits, by the name of their kind, are of what was scheduled in this second.
+	Waits map[string]Waits `json:"waits"`
+	Usage
+}
+
+// Usage is what the processes took: CPU since the last figure, and bytes at the second's end.
+type Usage struct {
+	ServerCPU    float64 `json:"server_cpu_s"`
+	GeneratorCPU float64 `json:"generator_cpu_s"`
+	ServerRSS    int64   `json:"server_rss_bytes"`
+	ServerDisk   int64   `json:"server_disk_bytes"`
+}
+
+// Series is a run, or some of its seconds.
+type Series []Second
+
+// Cut returns those of the seconds in [from, to) that there are.
+func (s Series) Cut(from, to int) Series {
+	to = max(0, min(to, len(s)))
+	return s[min(max(from, 0), to):to]
+}
+
+// Waits pools the waits of some kinds.
+func (s Series) Waits(of ...Kind) Waits {
+	var t tally
+	for _, second := range s {
+		for _, kind := range of {
+			t.merge(second.Waits[kind.String()])
+		}
+	}
+	return t.waits()
+}
+
+// Rate returns the answers per second.
+func (s Series) Rate() float64 {
+	var answered int64
+	for _, second := range s {
+		answered += second.Answered
+	}
+	return float64(answered) / float64(max(len(s), 1))
+}
+
+// WorstP99 returns the highest p99 of any of these kinds in any one second.
+func (s Series) WorstP99(of ...Kind) (worst float64) {
+	for _, second := range s {
+		for _, kind := range of {
+			worst = max(worst, second.Waits[kind.String()].P99)
+		}
+	}
+	return worst
+}
+
+// merge adds another generator's record of the same second. Several may have watched the same servers.
+func (s *Second) merge(other Second) {
+	s.Answered += other.Answered
+	s.GeneratorCPU += other.GeneratorCPU
+	s.ServerCPU = max(s.ServerCPU, other.ServerCPU)
+	s.ServerRSS = max(s.ServerRSS, other.ServerRSS)
+	s.ServerDisk = max(s.ServerDisk, other.ServerDisk)
+	for name, w := range other.Waits {
+		var t tally
+		t.merge(s.Waits[name])
+		t.merge(w)
+		s.Waits[name] = t.waits()
+	}
+}
+
+// Recorder builds a Series. It is safe for concurrent use, with a lock for each
+// kind and second. Times count from the start, and it ignores those outside its length.
+type Recorder struct{ seconds []row }
+
+type row struct {
+	answered atomic.Int64
+	cells    [kinds]cell
+}
+
+type cell struct {
+	sync.Mutex
+	live   tally
+	packed Waits
+}
+
+// NewRecorder returns a recorder for so many seconds.
+func NewRecorder(seconds int) *Recorder { return &Recorder{make([]row, seconds)} }
+
+func (r *Recorder) covers(at time.Duration) bool {
+	return at >= 0 && int(at/time.Second) < len(r.seconds)
+}
+
+// Record notes a wait.
+func (r *Recorder) Record(kind Kind, from, to time.Duration, failed bool) {
+	if kind < Operations && !failed && r.covers(to) {
+		r.seconds[to/time.Second].answered.Add(1)
+	}
+	if r.covers(from) {
+		c := &r.seconds[from/time.Second].cells[kind]
+		c.Lock()
+		c.live.record(to-from, failed)
+		c.Unlock()
+	}
+}
+
+// Pack returns a second, and shrinks the memory that it takes. Waits may still be added to it.
+func (r *Recorder) Pack(i int) Second {
+	second := Second{Answered: r.seconds[i].answered.Load(), Waits: map[string]Waits{}}
+	for kind := range kinds {
+		c := &r.seconds[i].cells[kind]
+		c.Lock()
+		if c.live.histogram != nil {
+			c.live.merge(c.packed)
+			c.live, c.packed = tally{}, c.live.waits()
+		}
+		if c.packed.Count > 0 {
+			second.Waits[kind.String()] = c.packed
+		}
+		c.Unlock()
+	}
+	return second
+}

@@ -1,0 +1,53 @@
+package traffic
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/bench/oracle"
+	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/quillmart"
+)
+
+// Pile gives a merchant new orders, and then closes them unless they are to stay open.
+func (g *Generator) Pile(ctx context.Context, merchant, count int64, open bool) error {
+	orders := make([]quillmart.Order, count)
+	for i := range orders {
+		orders[i] = g.Oracle.BeginCreate(merchant, !open, g.now())
+	}
+	err := quillmart.Each(ctx, count, func(ctx context.Context, i int64) error {
+		_, err := g.Store.PutOrder(ctx, orders[i])
+		if err == nil {
+			g.Oracle.EndCreate(orders[i], oracle.Written, g.now())
+		}
+		return err
+	}, nil)
+	if err != nil || open {
+		return err
+	}
+	return quillmart.Each(ctx, count, func(ctx context.Context, i int64) error {
+		g.Oracle.BeginCloseHeld(orders[i], g.now())
+		_, err := g.Store.CloseOrder(ctx, orders[i])
+		if err == nil {
+			g.Oracle.EndClose(orders[i], oracle.Written, g.now())
+		}
+		return err
+	}, nil)
+}
+
+// TimePage asks for a merchant's page again and again for some whole seconds, one call at a time.
+func (g *Generator) TimePage(merchant int64, length time.Duration) report.Waits {
+	seconds := int(length / time.Second)
+	recorder, start := report.NewRecorder(seconds), g.now()
+	for g.now().Sub(start) < length {
+		l := oracle.Listing{Query: quillmart.Query{Merchant: merchant}}
+		sent := g.now()
+		_, replied, err := g.list(background, l, 0)
+		recorder.Record(report.List, sent.Sub(start), replied.Sub(start), err != nil)
+	}
+	var series report.Series
+	for i := range seconds {
+		series = append(series, recorder.Pack(i))
+	}
+	return series.Waits(report.List)
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/bench"
+	"github.com/ledgerline/ledgerline/internal/bench/report"
+)
+
+func benchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure Quillmart's main job, and check every answer",
+		Long: `Runs a scenario of docs/workloads.md through the Go client, on a cluster that it
+starts on this machine unless given --addr. Flags after -- go to the nodes.
+A wrong answer fails the run.`,
+		Example: `  ledgerline bench steady --rate 20000 --json steady.json
+  ledgerline bench failover --capacity 100000
+
+  ledgerline bench load --addr 127.0.0.1:7100 --seed 7
+  ledgerline bench steady --addr 127.0.0.1:7100 --seed 7 --loaded --profiles /tmp/profiles`,
+	}
+	cmd.AddCommand(
+		newScenario("steady", "Run the mix at --rate").command((*bench.Cluster).Steady),
+		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
+		capacityCommand(), failoverCommand(), hotCommand(),
+		newScenario("backfill", "Build an index, idle and under the mix").command((*bench.Cluster).Backfill),
+		churnCommand(), overloadCommand(), loadCommand(), auditCommand(), mergeCommand(),
+	)
+	return cmd
+}
+
+// scenario is a subcommand of bench while its defaults are being set.
+type scenario struct {
+	name, short string
+	options     bench.Options
+	cluster     bench.ClusterOptions
+}
+
+func newScenario(name, short string) *scenario {
+	return &scenario{name, short, bench.Defaults(), bench.ClusterDefaults()}
+}
+
+func (s *scenario) command(run func(*bench.Cluster, context.Context) (*report.Result, error)) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   s.name + " [-- NODE FLAGS]",
+		Short: s.short,
+		RunE: func(cmd *cobra.Command, nodeFlags []string) error {
+			s.cluster.NodeFlags = append(s.cluster.NodeFlags, nodeFlags...)
+			return bench.Run(cmd.Context(), s.options, s.cluster, cmd.OutOrStdout(), cmd.ErrOrStderr(), run)
+		},
+	}
+	cmd.Flags().SortFlags = false
+	s.options.Bind(cmd.Flags())
+	s.cluster.Bind(cmd.Flags())
+	return cmd
+}
+
+func capacityCommand() *cobra.Command {
+	s := newScenario("capacity", "Find the highest rate that holds the limits, starting from --rate")
+	s.options.Duration = 15 * time.Second
+	return s.command((*bench.Cluster).FindCapacity)
+}
+
+func failoverCommand() *cobra.Command {
+	var f bench.Failure
+	s := newScenario("failover", "Kill, then freeze, the busiest node at 60% of the capacity")
+	s.options.Duration = 20 * time.Second
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Failover(ctx, f) })
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.Faults, "faults", []string{"kill", "freeze"}, "one run for each")
+	flags.StringSliceVar(&f.Lost, "lost", nil, "with --addr: the names of the nodes that you will take away yourself")
+	flags.DurationVar(&f.At, "fault-at", 5*time.Second, "when the fault comes, from the start of the measured time")
+	flags.IntVar(&f.Clients, "clients", 5000, "clients that write and then query with their token, once a second")
+	return cmd
+}
+
+func hotCommand() *cobra.Command {
+	s := newScenario("hot", "Run the mix with by_status, with spreading off and then on")
+	s.options.Rate, s.options.Warmup = 30_000, 0 // the value turns hot as measuring starts
+	s.options.Mix[report.List] -= 2
+	s.options.Mix[report.StatusList] = 2
+	cmd := s.command((*bench.Cluster).Hot)
+	limit := cmd.Flags().Float64("shard-limit", 0.15, "an index shard takes this share of --rate at most; with --addr, set the nodes' --index-rate-limit yourself")
+	cmd.PreRun = func(*cobra.Command, []string) {
+		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", *limit*s.options.Rate)}
+	}
+	return cmd
+}
+
+func churnCommand() *cobra.Command {
+	var closed int64
+	s := newScenario("churn", "Run the mix for ten minutes at half of the capacity, then time a page behind closed orders")
+	s.options.Duration = 10 * time.Minute
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Churn(ctx, closed) })
+	cmd.Flags().Int64Var(&closed, "closed", 100_000, "how many closed orders to put ahead of the page")
+	return cmd
+}
+
+func overloadCommand() *cobra.Command {
+	s := newScenario("overload", "Offer twice the capacity for --duration, then 60% of it")
+	s.options.Duration = time.Minute
+	return s.command((*bench.Cluster).Overload)
+}
+
+func loadCommand() *cobra.Command {
+	s := newScenario("load", "Only make the tables and load them, for later runs with --loaded")
+	s.options.Audit = false
+	return s.command(s.nothing)
+}
+
+func auditCommand() *cobra.Command {
+	s := newScenario("audit", "Only compare the indexes with the tables that earlier runs have left")
+	s.options.Loaded = true
+	return s.command(s.nothing)
+}
+
+func (s *scenario) nothing(*bench.Cluster, context.Context) (*report.Result, error) {
+	return &report.Result{Scenario: s.name}, nil
+}
+
+func mergeCommand() *cobra.Command {
+	var json string
+	cmd := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Join the results that the parts of a run wrote",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			result, err := bench.Merge(files, cmd.OutOrStdout(), json)
+			if result == nil {
+				return err
+			}
+			return errors.Join(err, bench.Verdict(result))
+		},
+	}
+	cmd.Flags().StringVar(&json, "json", "", "write the joined results to this file")
+	return cmd
+}

@@ -59,6 +59,7 @@ func rootCommand() *cobra.Command {
 		exportCommand(),
 	)
 	addGroup(root, "Measure and test:",
+		benchCommand(),
 		chaosCommand(),
 	)
 

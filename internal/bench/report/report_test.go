@@ -1,0 +1,61 @@
+package report
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+func pack(r *Recorder) (s Series) {
+	for i := range r.seconds {
+		s = append(s, r.Pack(i))
+	}
+	return s
+}
+
+func TestErrorsAreSlowerThanAnyAnswer(t *testing.T) {
+	r := NewRecorder(1)
+	for i := range 100 {
+		r.Record(Login, 0, time.Millisecond, i < 2)
+	}
+	r.Record(List, 0, time.Hour, false)
+	s := pack(r)
+	if login, list := s.Waits(Login), s.Waits(List); login.Errors != 2 || login.P50 > 1.01 || login.P99 <= list.Max {
+		t.Errorf("logins %+v, lists %+v", login, list)
+	}
+	if s.Rate() != 98 || !slices.Contains(s.Broken(), "login p99") {
+		t.Errorf("rate %v, broken %v", s.Rate(), s.Broken())
+	}
+}
+
+func TestMergedPartsEqualTheWhole(t *testing.T) {
+	whole, parts := NewRecorder(3), []*Recorder{NewRecorder(3), NewRecorder(3)}
+	for i := range 3000 {
+		from := time.Duration(i) * time.Millisecond
+		for _, r := range []*Recorder{whole, parts[i%2]} {
+			r.Record(Late, from, from, false)
+			r.Record(Kind(i%3), from, from+time.Duration(i*i)*20, i%500 == 0)
+		}
+		if i == 1500 {
+			parts[0].Pack(1) // waits that come after a second was packed still count
+		}
+	}
+	want := &Result{Series: pack(whole)}
+	want.Summarize()
+	got, err := Merge([]*Result{{Series: pack(parts[0])}, {Series: pack(parts[1])}})
+	if err != nil || !reflect.DeepEqual(got.Ops, want.Ops) || got.Rate != want.Rate {
+		t.Errorf("merged: %v, %v\nwhole: %v", got.Line(), err, want.Line())
+	}
+}
+
+func TestRecoveryIsAfterTheLastBadSecond(t *testing.T) {
+	r := NewRecorder(10)
+	for second, wait := range []time.Duration{300, 1, 300, 1, 1, 1, 1, 1, 1, 1} {
+		from := time.Duration(second) * time.Second
+		r.Record(List, from, from+wait*time.Millisecond, false)
+	}
+	if got := pack(r).Recovery(); got != 3 {
+		t.Errorf("recovered after %d s, want 3", got)
+	}
+}

@@ -61,6 +61,8 @@ type Config struct {
 	Clock   lane.Clock
 	Seed    uint64
 	Offload func(work func())
+	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks.
+	SnapshotChunkBytes int
 }
 
 // Host is safe for concurrent use.
@@ -77,7 +79,7 @@ type Host struct {
 }
 
 // New opens the replicas that the logs hold, and creates those that the view adds.
-func New(cfg Config) (*Host, error) {
+func New(cfg Config) *Host {
 	h := &Host{}
 	cfg.Silence = cmp.Or(cfg.Silence, liveness.DefaultSilence)
 	cfg.Seed = cmp.Or(cfg.Seed, rand.Uint64())
@@ -94,15 +96,12 @@ func New(cfg Config) (*Host, error) {
 	for range max(cfg.Lanes, 1) {
 		h.workers = append(h.workers, newWorker(h))
 	}
-	if err := h.recover(); err != nil {
-		h.close()
-		return nil, err
-	}
+	h.recover()
 	h.keeper.lane.Post(h.keeper.start)
-	return h, nil
+	return h
 }
 
-func (h *Host) recover() error {
+func (h *Host) recover() {
 	used := map[uint64]bool{}
 	for _, log := range h.cfg.Logs.Logs() {
 		if log.ID() == nodeLog {
@@ -112,16 +111,13 @@ func (h *Host) recover() error {
 		meta := &wire.ReplicaMeta{}
 		wire.MustDecode(meta, log.Meta())
 		used[meta.Space] = true
-		if err := h.workerOf(meta.Shard).replicas.Recover(log, meta); err != nil {
-			return err
-		}
+		h.workerOf(meta.Shard).replicas.Recover(log, meta)
 	}
 	for _, space := range h.cfg.Engine.Spaces() {
 		if !used[space] {
 			h.cfg.Engine.Drop(space)
 		}
 	}
-	return nil
 }
 
 // Run works until the context ends or the log fails.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,7 @@ func newWorker(h *Host) *worker {
 		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open,
 		Log: h.cfg.Log, Counters: &h.counters, Fatal: h.cfg.Fatal,
+		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10),
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {

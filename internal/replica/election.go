@@ -69,6 +69,9 @@ func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
 	case raftpb.MsgHeartbeatResp:
 		r.probing = true
 	case raftpb.MsgAppResp:
+		if r.term != nil && r.term.holdAck(w) {
+			return
+		}
 		r.probing = r.probing || w.Reject
 	}
 	r.step(decode(w))

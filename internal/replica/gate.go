@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -22,7 +21,10 @@ import (
 // liveness). Failing both, the shard waits, and reports for whom.
 // model/restart.pml checks this rule.
 
-const gateAskInterval = 200 * time.Millisecond
+const (
+	gateAskInterval = 200 * time.Millisecond
+	maxUnapplied    = 1024
+)
 
 type gate struct {
 	ajar bool
@@ -31,7 +33,9 @@ type gate struct {
 	answers map[uint64]*wire.GateAnswer
 	// The newest group heard of.
 	group *wire.Group
-	askAt time.Duration
+	// By the replica that last reported them.
+	promoted map[uint64][]*api.Member
+	askAt    time.Duration
 }
 
 // position is a place in a Raft log.
@@ -54,7 +58,7 @@ func (g *gate) floor() (floor position) {
 	return floor
 }
 
-// gateVoters returns the other voters of the newest group known.
+// gateVoters returns the other voters of the newest group known, and any that may have joined it.
 func (r *replica) gateVoters() []*api.Member {
 	group := r.applied.Group
 	if r.gate.group.GetIndex() > group.Index {
@@ -64,11 +68,20 @@ func (r *replica) gateVoters() []*api.Member {
 	if len(voters) == 0 {
 		voters = r.set.View().Shard(r.shard).GetMembers()
 	}
-	return r.others(voters)
+	others := r.addOthers(nil, voters)
+	for _, v := range voters {
+		others = r.addOthers(others, r.gate.promoted[v.Replica])
+	}
+	return others
 }
 
-func (r *replica) others(members []*api.Member) []*api.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return m.Replica == r.id })
+func (r *replica) addOthers(to, members []*api.Member) []*api.Member {
+	for _, m := range members {
+		if m.Replica != r.id && memberOf(to, m.Replica) == nil {
+			to = append(to, m)
+		}
+	}
+	return to
 }
 
 // waitingFor returns the nodes whose answers are missing. A store that is gone
@@ -90,13 +103,7 @@ func (r *replica) tickGate(now time.Duration) {
 	if now >= r.gate.askAt {
 		r.gate.askAt = now + gateAskInterval
 		// The catalog's members too: this disk's voters may all have moved on.
-		asked := r.gateVoters()
-		for _, m := range r.others(r.set.View().Shard(r.shard).GetMembers()) {
-			if memberOf(asked, m.Replica) == nil {
-				asked = append(asked, m)
-			}
-		}
-		for _, m := range asked {
+		for _, m := range r.addOthers(r.gateVoters(), r.set.View().Shard(r.shard).GetMembers()) {
 			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: &wire.GateQuery{To: m.Replica, Run: r.set.Run}}})
 		}
 	}
@@ -109,13 +116,13 @@ func (r *replica) answerGate(from uint32, q *wire.GateQuery) {
 	}
 	r.flush() // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
-	// The group must be as new as any that this replica knows to be committed.
-	if r.groupChangeBetween(r.applied.Index, status.GetCommit()) {
-		return
+	if status.GetCommit() > r.applied.Index+maxUnapplied {
+		return // It is still replaying its log, and will be asked again.
 	}
 	last := r.lastEntry()
 	r.send(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: &wire.GateAnswer{
-		From: r.id, Run: q.Run, Term: status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Group: r.applied.Group,
+		From: r.id, Run: q.Run, Term: status.GetTerm(), LastTerm: last.term, LastIndex: last.index,
+		Group: r.applied.Group, Promoted: r.promoted(),
 	}}})
 }
 
@@ -127,6 +134,7 @@ func (r *replica) gateAnswered(a *wire.GateAnswer) {
 	if a.Group.GetIndex() > g.group.GetIndex() {
 		g.group = a.Group.CloneVT()
 	}
+	g.promoted[a.From] = a.Promoted
 	old := g.answers[a.From]
 	if old == nil && !g.ajar || old != nil && reported(a).before(reported(old)) {
 		g.answers[a.From] = a.CloneVT()

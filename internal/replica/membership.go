@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -37,12 +36,17 @@ func confState(g *wire.Group) *raftpb.ConfState {
 	return state
 }
 
-func (r *replica) applyGroupChange(e *raftpb.Entry) {
+func groupChange(e *raftpb.Entry) (*raftpb.ConfChange, *wire.GroupChange) {
 	cc, change := &raftpb.ConfChange{}, &wire.GroupChange{}
 	if err := proto.Unmarshal(e.Data, cc); err != nil {
 		panic(err)
 	}
 	wire.MustDecode(change, cc.Context)
+	return cc, change
+}
+
+func (r *replica) applyGroupChange(e *raftpb.Entry) {
+	cc, change := groupChange(e)
 	without := func(members []*api.Member) []*api.Member {
 		return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return m.Replica == change.Member.Replica })
 	}
@@ -62,16 +66,23 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 	}
 }
 
-// groupChangeBetween reports whether an entry in (after, through] changes the group.
-func (r *replica) groupChangeBetween(after, through uint64) bool {
-	if through <= after {
-		return false
+// promoted returns the members that entries not yet applied make voters.
+func (r *replica) promoted() (members []*api.Member) {
+	for next := r.applied.Index + 1; next <= r.log.LastIndex(); {
+		entries, err := r.log.Entries(next, r.log.LastIndex()+1, 1<<20)
+		if err != nil {
+			r.set.Fatal(err)
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryConfChange {
+				if cc, change := groupChange(e); cc.GetType() == raftpb.ConfChangeAddNode {
+					members = append(members, change.Member)
+				}
+			}
+		}
+		next += uint64(len(entries))
 	}
-	if through-after > caughtUpEntries*32 {
-		return true // Too many to look through; they will soon be applied.
-	}
-	entries, err := r.log.Entries(after+1, through+1, math.MaxUint64)
-	return err != nil || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange })
+	return members
 }
 
 // move takes the next step towards what the catalog wants, if there is one.

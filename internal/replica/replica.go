@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -57,19 +56,24 @@ type replica struct {
 	incoming *incoming
 }
 
-func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) (*replica, error) {
+func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.load()
 	if r.applied.Index+1 < log.FirstIndex() || r.applied.Index > log.LastIndex() {
-		r.space.Close()
-		return nil, fmt.Errorf("the data is at entry %d but the log holds %d to %d: the folder is damaged, or was copied while in use; empty it, and the node will be rebuilt",
-			r.applied.Index, log.FirstIndex(), log.LastIndex())
+		// No crash leads here, but a copy made while the node ran can. What the
+		// state holds is committed, so go on from it, as one who has forgotten.
+		r.logger.Warn("the state and the log are from different moments; catching up")
+		log.Reset(r.applied.Index, r.applied.Term)
+		term, vote, _ := log.HardState()
+		log.SetHardState(max(term, r.applied.Term), vote, r.applied.Index)
+		meta.WholeInRun = 0
+		log.SetMeta(wire.Encode(meta))
 	}
 	if meta.WholeInRun != s.Run {
-		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}}
+		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}, promoted: map[uint64][]*api.Member{}}
 	}
 	r.startRaft()
-	return r, nil
+	return r
 }
 
 // load opens the space that the meta names, and the machine in it.
@@ -254,6 +258,9 @@ func (r *replica) deliver(messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == r.id {
 			r.step(m)
+			if r.term != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == r.term.number {
+				r.term.syncedThrough(m.GetIndex())
+			}
 		} else {
 			r.sendRaft(m)
 		}

@@ -15,7 +15,6 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -42,6 +41,8 @@ type Site struct {
 	Open     shard.Opener
 	Log      *slog.Logger
 	Counters *Counters
+	// ChunkBytes is the size of a snapshot's pieces.
+	ChunkBytes int
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
 }
@@ -69,9 +70,9 @@ type Set struct {
 func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
 
 // Recover opens a replica that the last run left. It starts behind the gate.
-func (s *Set) Recover(log *raftlog.Log, meta *wire.ReplicaMeta) error {
+func (s *Set) Recover(log *raftlog.Log, meta *wire.ReplicaMeta) {
 	s.Logs.Adopt(log)
-	return s.add(log, meta)
+	s.add(log, meta)
 }
 
 // Match creates and removes replicas, of the shards for which mine holds, as
@@ -108,20 +109,14 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 		log.SetHardState(1, 0, 1)
 	}
 	log.SetMeta(wire.Encode(meta))
-	if err := s.add(log, meta); err != nil {
-		s.Fatal(err)
-	}
+	s.add(log, meta)
 }
 
-func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) error {
-	r, err := open(s, log, meta)
-	if err != nil {
-		return fmt.Errorf("replica %d of shard %d: %w", log.ID(), meta.Shard, err)
-	}
+func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) {
+	r := open(s, log, meta)
 	s.byShard[r.shard] = r
 	at, _ := slices.BinarySearchFunc(s.replicas, r, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
 	s.replicas = slices.Insert(s.replicas, at, r)
-	return nil
 }
 
 func (s *Set) remove(r *replica) {

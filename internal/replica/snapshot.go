@@ -20,7 +20,6 @@ import (
 
 const (
 	maxTransfers = 2 // for each lane
-	chunkBytes   = 256 << 10
 	// The pause between chunks holds a transfer to about 50 MB/s.
 	chunkPause = 4 * time.Millisecond
 	// The last chunk's answer waits for the engine's flush.
@@ -71,7 +70,7 @@ func (t *term) readChunk(tr *transfer) {
 	t.r.set.Lane.Offload(func() {
 		size := 0
 		tr.snapshot.Scan(tr.next, nil, false, func(key, value []byte) bool {
-			if size >= chunkBytes {
+			if size >= t.r.set.ChunkBytes {
 				tr.next, chunk.Last = bytes.Clone(key), false
 				return false
 			}

@@ -39,6 +39,11 @@ type term struct {
 	// One for each command that is not yet applied, in order.
 	results []func(any)
 
+	// The leader's own log is synced up to here. Acknowledgements beyond it
+	// wait, at most as many as Raft lets be in flight.
+	synced   uint64
+	heldAcks []*wire.RaftMessage
+
 	confirms  confirms
 	followers map[uint64]*follower
 	transfers []*transfer
@@ -124,6 +129,27 @@ func (t *term) applied(result any) {
 	if done != nil {
 		done(result)
 	}
+}
+
+// holdAck keeps an entry from committing before the leader has synced it. The
+// gate needs that: a follower's acknowledgement can outlive its disk, and then
+// the leader's copy is the one that the follower is sure to be told of.
+func (t *term) holdAck(ack *wire.RaftMessage) bool {
+	early := ack.Term == t.number && !ack.Reject && ack.Index > t.synced
+	if early {
+		t.heldAcks = append(t.heldAcks, ack)
+	}
+	return early
+}
+
+func (t *term) syncedThrough(index uint64) {
+	t.synced = index
+	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool {
+		if ack.Index <= index {
+			t.r.step(decode(ack))
+		}
+		return ack.Index <= index
+	})
 }
 
 // advanced is called after entries were applied.

@@ -684,13 +684,15 @@ func (x *GateQuery) GetRun() uint64 {
 }
 
 type GateAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Group         *Group                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	From      uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Run       uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Group     *Group                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	// Those whom entries not yet applied make voters. Others may know them as such.
+	Promoted      []*api.Member `protobuf:"bytes,7,rep,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *GateAnswer) GetLastIndex() uint64 {
 func (x *GateAnswer) GetGroup() *Group {
 	if x != nil {
 		return x.Group
+	}
+	return nil
+}
+
+func (x *GateAnswer) GetPromoted() []*api.Member {
+	if x != nil {
+		return x.Promoted
 	}
 	return nil
 }
@@ -1093,7 +1102,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"generation\"-\n" +
 	"\tGateQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xb0\x01\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xe3\x01\n" +
 	"\n" +
 	"GateAnswer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x10\n" +
@@ -1102,7 +1111,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12,\n" +
-	"\x05group\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\"\xbf\x01\n" +
+	"\x05group\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x121\n" +
+	"\bpromoted\x18\a \x03(\v2\x15.ledgerline.v1.MemberR\bpromoted\"\xbf\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1167,11 +1177,12 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	14, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	3,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	3,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.v1.Member
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -82,7 +82,7 @@ type Term interface {
 	Env
 	Number() uint64
 	// Propose logs a command. Commands apply in the order proposed, and done,
-	// unless nil, gets each one's result before the next is applied.
+	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))
 	// Confirm calls done once a majority has, after this call, acknowledged
 	// this leader, and all that was committed before is applied: a ReadIndex.

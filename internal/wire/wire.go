@@ -2,15 +2,28 @@
 // disk. Clients never see them; their contract is package api.
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
-// Encode serializes a message. The generated code cannot fail at that.
-func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
+// Message is any generated message.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// Encode serializes a message.
+func Encode(m Message) []byte { return Append(nil, m) }
+
+// Append serializes a message onto dst. The generated code cannot fail at that.
+func Append(dst []byte, m Message) []byte {
+	size := m.SizeVT()
+	dst = slices.Grow(dst, size)[:len(dst)+size]
+	if _, err := m.MarshalToSizedBufferVT(dst); err != nil {
 		panic(err)
 	}
-	return data
+	return dst
 }
 
 // MustDecode reads a message that this program wrote and a checksum has since

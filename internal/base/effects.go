@@ -1,0 +1,83 @@
+package base
+
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// addEffects adds what a write does to one index, and notes the intents that this needs.
+func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
+	c := w.commit
+	// A record from before the index may have a value that cannot be indexed.
+	// It has no entry, and may still be written to.
+	before, had, oldErr := b.entry(old.Record, w.key)
+	after, has, err := b.entry(c.Record, w.key)
+	if err != nil && oldErr == nil {
+		return shard.AsError(err)
+	}
+
+	var width uint32
+	if had {
+		width = b.widthOf(old, valueOf(before))
+		if !has || !bytes.Equal(before.Key, after.Key) {
+			c.Effects = append(c.Effects, b.effect(wire.Effect_DELETE, before, width))
+		}
+	}
+	if !has {
+		return nil
+	}
+
+	// An entry stays in its bucket for as long as its value does.
+	value := valueOf(after)
+	if !had || !bytes.Equal(valueOf(before), value) {
+		width = max(b.frozenWidth(value), l.widths[b.Build][string(value)])
+	}
+	if width != b.frozenWidth(value) {
+		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width})
+	}
+	arrives := !had || !bytes.Equal(before.Key, after.Key)
+	if arrives || !bytes.Equal(before.Fields, after.Fields) {
+		put := b.effect(wire.Effect_PUT, after, width)
+		c.Effects = append(c.Effects, put)
+		if arrives && b.Definition.Unique {
+			w.claims = append(w.claims, put)
+		}
+	}
+	return nil
+}
+
+func (b *build) entry(doc, key []byte) (schema.Entry, bool, error) {
+	if len(doc) == 0 {
+		return schema.Entry{}, false, nil
+	}
+	return b.schema.Entry(doc, key)
+}
+
+func valueOf(e schema.Entry) []byte { return e.Key[:e.SortAt] }
+
+func (b *build) frozenWidth(value []byte) uint32 { return max(b.frozen[string(value)], 1) }
+
+// widthOf returns the spread that a record's entry was written under.
+func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
+	for _, w := range stored.Widths {
+		if w.Build == b.Build {
+			return w.Width
+		}
+	}
+	return b.frozenWidth(value)
+}
+
+// effect routes an entry to its bucket.
+func (b *build) effect(op wire.Effect_Op, e schema.Entry, width uint32) *wire.Effect {
+	// The hash's high bits chose the base shard, so its low bits choose the bucket.
+	bucket := int(schema.Hash(e.Key[e.RecordAt:]) % uint64(width))
+	effect := &wire.Effect{Op: op, Shard: schema.BucketShard(b.Ranges, valueOf(e), bucket), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
+	if op == wire.Effect_PUT {
+		effect.Fields = e.Fields
+	}
+	return effect
+}

@@ -1,0 +1,180 @@
+package base
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Index shards pull, but a fetch is also a subscription: until the next one, the
+// leader pushes each change as it commits. So a change costs one message and no
+// wait, and an idle pair costs one fetch for each refresh. The index shard sees
+// any gap, and stays in charge of its checkpoint and its pace.
+
+const (
+	// A subscription ends this long after its fetch, or with so many bytes pushed.
+	subscriptionTime  = 2 * time.Second
+	subscriptionBytes = 256 << 10
+
+	// Writes bound for a live index shard are slowed when its backlog passes
+	// slowAfter. From refuseAfter on a growing share is refused, and at refuseAll all are.
+	slowAfter   = 100 * time.Millisecond
+	refuseAfter = 250 * time.Millisecond
+	refuseAll   = 750 * time.Millisecond
+	// A backlog is believed for this long. A silent shard throttles nobody.
+	backlogTrust = 700 * time.Millisecond
+
+	// Trims are rare, since each range delete costs the engine's readers a little.
+	trimInterval = 15 * time.Second
+)
+
+// feed is what the leader knows of one index shard.
+type feed struct {
+	build      uint32
+	subscriber shard.Address // zero if there is none
+	fetchedAt  time.Duration
+	sent       uint64 // the subscriber has been sent all up to this LSN
+	pushed     int
+	checkpoint uint64
+	backlog    time.Duration
+}
+
+// Follow lets a follower serve a token holder. It holds only committed changes,
+// so what it has is right, if perhaps not all.
+func (m *machine) Follow(_ shard.Env, req *shard.Request) bool {
+	fetch := req.GetFetch()
+	b := m.build(fetch.GetBuild())
+	if b == nil || fetch.Needed == 0 || fetch.Needed > m.state.Lsn {
+		return false
+	}
+	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: m.feed(b, req.From.Shard, fetch.Received)}})
+	return true
+}
+
+func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
+	if fetch.Needed != 0 {
+		l.answerFetch(req, fetch, false)
+	} else {
+		l.term.Confirm(func() { l.answerFetch(req, fetch, true) })
+	}
+}
+
+func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bool) {
+	b := l.build(fetch.Build)
+	if b == nil {
+		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "shard %d does not keep build %d", l.id, fetch.Build))
+		return
+	}
+	if req.Answered() {
+		return
+	}
+	f, now := l.feedOf(b, req.From.Shard), l.term.Now()
+	l.hearSpreads(b, fetch.Spreads)
+	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
+	if b.State == api.Index_READY {
+		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
+	}
+
+	var reply *wire.Feed
+	if fetch.InStep && f.subscriber == req.From {
+		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Floor: l.state.Floor}
+	} else {
+		reply = l.feed(b, req.From.Shard, fetch.Received)
+	}
+	f.subscriber, f.fetchedAt = shard.Address{}, now
+	if !reply.More && !reply.Trimmed {
+		f.subscriber, f.sent, f.pushed = req.From, reply.Through, 0
+		reply.Current = confirmed
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: reply}})
+}
+
+func (l *leader) feedOf(b *build, to uint32) *feed {
+	f := l.feeds[to]
+	if f == nil {
+		f = &feed{build: b.Build}
+		l.feeds[to] = f
+	}
+	return f
+}
+
+// push sends the change that was just applied to its subscribers.
+func (l *leader) push(effects []*wire.Effect) {
+	for _, first := range effects {
+		f := l.feeds[first.Shard]
+		if f == nil || f.subscriber.Node == 0 || f.sent == l.state.Lsn {
+			continue
+		}
+		to := f.subscriber
+		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Floor: l.state.Floor, Effects: effects}
+		if len(effects) > 1 {
+			feed.Effects = slices.DeleteFunc(slices.Clone(effects), func(e *wire.Effect) bool { return e.Shard != first.Shard })
+		}
+		f.sent, f.pushed = l.state.Lsn, f.pushed+feed.SizeVT()
+		if f.pushed > subscriptionBytes || l.term.Now()-f.fetchedAt > subscriptionTime {
+			feed.More, f.subscriber = true, shard.Address{}
+		}
+		l.term.Tell(to, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})
+	}
+}
+
+// hearSpreads learns of wider spreads. They are in their first bucket's log, so
+// every query from now on reads all their buckets.
+func (l *leader) hearSpreads(b *build, spreads []*api.Spread) {
+	for _, s := range spreads {
+		if l.widths[b.Build] == nil {
+			l.widths[b.Build] = map[string]uint32{}
+		}
+		l.widths[b.Build][string(s.Value)] = max(l.widths[b.Build][string(s.Value)], s.Width)
+	}
+}
+
+// pressure returns how long a write should wait for the index shards that it is bound for, or refuses it.
+func (l *leader) pressure(effects []*wire.Effect) (time.Duration, *api.Error) {
+	var backlog time.Duration
+	for _, e := range effects {
+		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.fetchedAt < backlogTrust {
+			backlog = max(backlog, f.backlog)
+		}
+	}
+	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
+		return 0, shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
+	}
+	return min(backlog, refuseAll) / 20, nil
+}
+
+func (l *leader) forgetRemovedBuilds() {
+	maps.DeleteFunc(l.feeds, func(_ uint32, f *feed) bool { return l.build(f.build) == nil })
+	maps.DeleteFunc(l.widths, func(build uint32, _ map[string]uint32) bool { return l.build(build) == nil })
+}
+
+func (l *leader) scheduleTrim() {
+	l.trimAt = l.term.Now() + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
+}
+
+// trimLog drops the changes that every index shard has made durable. If the log
+// is over its bound even so, the shards that hold it back lose their coverage.
+func (l *leader) trimLog(now time.Duration) {
+	size, limit := l.logBytes(), uint64(l.options.MaxLogBytes)
+	if l.trimming || size == 0 || now < l.trimAt && size <= limit {
+		return
+	}
+	l.scheduleTrim()
+	through := l.state.Lsn
+	for _, b := range l.builds {
+		for _, r := range b.Ranges {
+			through = min(through, max(l.feedOf(b, r.Shard).checkpoint, b.scan.Start))
+		}
+	}
+	if size > limit {
+		through = max(through, l.state.Trimmed+(l.state.Lsn-l.state.Trimmed+7)/8)
+	}
+	if through > l.state.Trimmed {
+		l.trimming = true
+		l.propose(&wire.BaseCommand{Trim: through}, func(any) { l.trimming = false })
+	}
+}

@@ -1,0 +1,296 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// Each source is fetched from this often. Changes do not wait for it, as they
+	// are pushed, but reported lag does.
+	refreshInterval = 500 * time.Millisecond
+	// While there is a backlog, the sources hear of it this often.
+	urgentInterval = 100 * time.Millisecond
+	fetchTimeout   = 2 * time.Second
+	// A fetch that did not help is repeated no sooner than this.
+	refetchPause = 20 * time.Millisecond
+	// A checkpoint that moved with no effect here is logged this often.
+	saveInterval = 5 * time.Second
+)
+
+// indexer is the leader's side of keeping up with the sources.
+type indexer struct {
+	*leader
+	feeds []*source
+	intake
+	refreshedAt, refreshAt, saveAt time.Duration
+}
+
+// source is what the leader knows of one base shard.
+//
+// Invariant: the logged checkpoint <= proposed <= received, and no change in
+// (proposed, received] has an effect here.
+type source struct {
+	position int
+	shard    uint32
+	proposed uint64
+	received uint64
+	// reached is the checkpoint as queries see it: the entries reflect all up to here.
+	reached uint64
+	queued  int // feeds in the intake
+	inStep  bool
+	// behindSince is when the source last said that it has more; 0 if it has not.
+	behindSince time.Duration
+
+	fetching, fetchingForToken bool
+	pausedUntil                time.Duration
+	// currentAt is when a fetch was sent whose confirmed answer has been reached; -1 before the first.
+	currentAt time.Duration
+
+	waiters  []waiter  // by LSN
+	catchUps []catchUp // by time
+}
+
+// A waiter that is abandoned is dropped at the next tick, so open requests bound them.
+type waiter struct {
+	lsn uint64
+	*wait
+}
+
+type catchUp struct {
+	since time.Duration
+	*wait
+}
+
+// wait is one caller's wait for any number of sources.
+type wait struct {
+	left      int
+	abandoned func() bool
+	done      func()
+}
+
+func (w *wait) arrive() {
+	if w == nil {
+		return
+	}
+	if w.left--; w.left == 0 && !w.abandoned() {
+		w.done()
+	}
+}
+
+// stamp is what a confirmed answer proves, once it has been reached.
+type stamp struct {
+	sentAt time.Duration
+}
+
+func newIndexer(l *leader) *indexer {
+	x := &indexer{leader: l}
+	for i, r := range l.table.Ranges {
+		at := l.state.Checkpoints[i]
+		x.feeds = append(x.feeds, &source{position: i, shard: r.Shard, proposed: at, received: at, reached: at, currentAt: -1})
+	}
+	return x
+}
+
+func (x *indexer) tick() {
+	now := x.term.Now()
+	x.tickIntake(now)
+	if x.state.Lost {
+		return
+	}
+	if x.backlog > urgentInterval {
+		x.refreshAt = min(x.refreshAt, x.refreshedAt+urgentInterval)
+	}
+	refresh, save := now >= x.refreshAt, now >= x.saveAt
+	if refresh {
+		// Shards on one node share the moment, so their fetches share frames and
+		// confirmations. Nodes differ, by when they started.
+		x.refreshedAt, x.refreshAt = now, now-now%refreshInterval+refreshInterval
+	}
+	if save {
+		x.saveAt = now + saveInterval + time.Duration(x.term.Rand().Int64N(int64(saveInterval)))
+	}
+	for _, s := range x.feeds {
+		if len(s.waiters)+len(s.catchUps) > 0 {
+			s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return w.wait != nil && w.abandoned() })
+			s.catchUps = slices.DeleteFunc(s.catchUps, func(c catchUp) bool { return c.abandoned() })
+		}
+		if s.received > s.proposed && (save || !x.state.Validated && x.state.ScanEnds[s.position] != 0 && !x.covers(s.position)) {
+			x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received}, nil, true)
+		}
+		if refresh {
+			x.fetch(s)
+		}
+		x.chase(s)
+	}
+}
+
+// chase fetches if anything cannot wait for the next refresh. However many
+// wait, a source has at most one fetch of each kind under way.
+func (x *indexer) chase(s *source) {
+	behind := !s.inStep && x.hasRoom()
+	forToken := len(s.waiters) > 0 && s.waiters[len(s.waiters)-1].lsn > s.received && !s.fetchingForToken
+	if !behind && len(s.catchUps) == 0 && !forToken || x.term.Now() < s.pausedUntil {
+		return
+	}
+	if behind || len(s.catchUps) > 0 && s.queued == 0 {
+		x.fetch(s)
+	}
+	if forToken {
+		// The lowest unmet LSN, so that a token from the future holds up no other.
+		at, _ := slices.BinarySearchFunc(s.waiters, s.received+1, compareLSN)
+		s.fetchingForToken = true
+		x.call(s, s.waiters[at].lsn, func() { s.fetchingForToken = false })
+	}
+}
+
+func (x *indexer) fetch(s *source) {
+	if !s.fetching {
+		s.fetching = true
+		x.call(s, 0, func() { s.fetching = false })
+	}
+}
+
+func (x *indexer) call(s *source, needed uint64, returned func()) {
+	fetch := &wire.Fetch{
+		Build: x.index.Build, Checkpoint: x.state.Checkpoints[s.position], Received: s.received, InStep: s.inStep,
+		Needed: needed, BacklogMs: uint32(x.backlog.Milliseconds()), Spreads: x.state.Spreads,
+	}
+	sent := &stamp{sentAt: x.term.Now()}
+	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
+		returned()
+		feed := reply.GetFeed()
+		if feed == nil || feed.Through < needed && !feed.More {
+			s.pausedUntil = x.term.Now() + refetchPause
+		}
+		if feed == nil {
+			s.pausedUntil += urgentInterval
+			return
+		}
+		if !feed.Current {
+			sent = nil
+		}
+		if !reply.Follower && feed.After <= s.received {
+			s.inStep = true
+		}
+		x.take(s.position, feed, sent)
+	})
+}
+
+// take receives a feed, pushed or fetched. Feeds may come twice, late or not at all.
+func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
+	s := x.feeds[position]
+	switch {
+	case feed.Trimmed:
+		s.inStep = false
+		if s.received < feed.Through && !x.state.Lost {
+			x.term.Log().Warn("the index has fallen off a source's change log", "source", s.shard)
+			x.propose(&wire.IndexCommand{Lost: true}, nil)
+			s.pausedUntil = x.term.Now() + fetchTimeout
+		}
+	case feed.After > s.received:
+		s.inStep = false
+	case x.full() || failpoint.Skip("index-feed"):
+		s.inStep, s.pausedUntil = false, x.term.Now()+urgentInterval
+	default:
+		x.noteMore(s, feed.More)
+		fresh := feed.Effects
+		for len(fresh) > 0 && fresh[0].Version <= s.received {
+			fresh = fresh[1:]
+		}
+		s.received = max(s.received, feed.Through)
+		x.heat.count(fresh)
+		logged := len(fresh) > 0 || x.intents.anyBelow(position, feed.Floor)
+		x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received, Effects: fresh, Floor: feed.Floor}, proof, logged)
+	}
+	x.chase(s)
+}
+
+// reach notes that the entries reflect a source up to an LSN, and wakes whoever waited for that.
+func (x *indexer) reach(s *source, lsn uint64, proof *stamp) {
+	s.reached = max(s.reached, lsn)
+	if proof != nil {
+		s.currentAt = max(s.currentAt, proof.sentAt)
+	}
+	for len(s.waiters) > 0 && s.waiters[0].lsn <= s.reached {
+		w := s.waiters[0]
+		s.waiters = s.waiters[1:]
+		w.arrive()
+	}
+	for len(s.catchUps) > 0 && s.catchUps[0].since < s.currentAt {
+		c := s.catchUps[0]
+		s.catchUps = s.catchUps[1:]
+		c.arrive()
+	}
+	if len(s.catchUps) > 0 {
+		x.term.After(0, func() { x.chase(s) })
+	}
+}
+
+// await adds a source's LSN to a wait, unless it has been reached. A nil wait only fetches.
+func (x *indexer) await(position int, lsn uint64, w *wait) {
+	s := x.feeds[position]
+	if lsn <= s.reached {
+		return
+	}
+	if w != nil {
+		w.left++
+	}
+	at, _ := slices.BinarySearchFunc(s.waiters, lsn, compareLSN)
+	s.waiters = slices.Insert(s.waiters, at, waiter{lsn, w})
+	x.chase(s)
+}
+
+// catchUp calls done once the entries reflect all that the holders' shards had committed by now.
+func (x *indexer) catchUp(holders []holder, abandoned func() bool, done func()) {
+	w := &wait{left: len(holders), abandoned: abandoned, done: done}
+	for _, h := range holders {
+		s := x.feeds[x.sourceOf(h.recordKey())]
+		s.catchUps = append(s.catchUps, catchUp{x.term.Now(), w})
+		// Strictly later, as a fetch sent within this tick of the clock may have come first.
+		x.term.After(time.Microsecond, func() { x.chase(s) })
+	}
+}
+
+func compareLSN(w waiter, lsn uint64) int {
+	if w.lsn < lsn {
+		return -1
+	}
+	return 1
+}
+
+// lag is how far behind a shard may be.
+type lag time.Duration
+
+const unknownLag = lag(math.MaxInt64)
+
+// lag is the age of the source that has gone longest without proof of being current.
+func (x *indexer) lag() lag {
+	oldest := x.feeds[0].currentAt
+	for _, s := range x.feeds {
+		oldest = min(oldest, s.currentAt)
+	}
+	if oldest < 0 {
+		return unknownLag
+	}
+	return lag(x.term.Now() - oldest)
+}
+
+// milliseconds rounds up, and is nil if the lag is unknown.
+func (l lag) milliseconds() *uint32 {
+	if l == unknownLag {
+		return nil
+	}
+	return new(uint32(min(time.Duration(l).Milliseconds()+1, math.MaxUint32)))
+}
+
+func lagOf(ms *uint32) lag {
+	if ms == nil {
+		return unknownLag
+	}
+	return lag(time.Duration(*ms) * time.Millisecond)
+}

@@ -1,0 +1,140 @@
+package index
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// The intake drops feeds beyond so many bytes, and they are fetched again later.
+	maxIntakeBytes = 32 << 20
+	// A source that is behind is fetched from only while the intake is nearly
+	// empty, so that catching up never looks like overload.
+	roomBytes = 256 << 10
+	// A shard further behind than this is recovering from an outage. Holding
+	// writes back would not make it current, so it asks for no such thing.
+	healthyLag = 2 * time.Second
+)
+
+// intake is the queue of feeds between the network and the log, in order of
+// arrival. How long they stay in it is the backlog that sources are told of.
+type intake struct {
+	pending  []*piece // the first `handed` of them are proposed
+	handed   int
+	bytes    int
+	effects  int
+	allowed  float64 // under Options.MaxChangesPerSecond
+	drained  int     // effects applied since the last tick
+	rate     float64 // effects a second, while there was a queue
+	tickedAt time.Duration
+	backlog  time.Duration
+}
+
+type piece struct {
+	source  *source
+	feed    *wire.Feed
+	proof   *stamp
+	logged  bool // false if it has nothing to log, and only keeps its place in line
+	size    int
+	arrived time.Duration
+}
+
+func (in *intake) full() bool    { return in.bytes > maxIntakeBytes }
+func (in *intake) hasRoom() bool { return in.bytes < roomBytes && in.backlog < urgentInterval || len(in.pending) == 0 }
+
+func (x *indexer) enqueue(s *source, feed *wire.Feed, proof *stamp, logged bool) {
+	if !logged && s.queued == 0 {
+		x.reach(s, feed.Through, proof)
+		return
+	}
+	if logged {
+		s.proposed = feed.Through
+	}
+	p := &piece{source: s, feed: feed, proof: proof, logged: logged, size: feed.SizeVT(), arrived: x.term.Now()}
+	x.pending, x.bytes, x.effects = append(x.pending, p), x.bytes+p.size, x.effects+len(feed.Effects)
+	s.queued++
+	x.hand()
+}
+
+// hand proposes as much as the shard may take.
+func (x *indexer) hand() {
+	for x.handed < len(x.pending) && (x.options.MaxChangesPerSecond == 0 || x.allowed > 0) {
+		p := x.pending[x.handed]
+		x.handed++
+		x.allowed -= float64(len(p.feed.Effects))
+		if p.logged {
+			x.propose(&wire.IndexCommand{Source: uint32(p.source.position), Feed: p.feed}, x.applied)
+		}
+	}
+	x.passUnlogged()
+}
+
+func (x *indexer) applied(followedOn any) {
+	if !followedOn.(bool) {
+		panic("a feed that this leader put in order left a gap")
+	}
+	x.pop()
+	x.passUnlogged()
+}
+
+func (x *indexer) passUnlogged() {
+	for x.handed > 0 && !x.pending[0].logged {
+		x.pop()
+	}
+}
+
+func (x *indexer) pop() {
+	p := x.pending[0]
+	x.pending[0], x.pending = nil, x.pending[1:]
+	x.handed--
+	x.bytes, x.effects, x.drained = x.bytes-p.size, x.effects-len(p.feed.Effects), x.drained+len(p.feed.Effects)
+	p.source.queued--
+	x.reach(p.source, p.feed.Through, p.proof)
+	if !p.source.inStep {
+		x.chase(p.source)
+	}
+}
+
+// noteMore keeps track of a backlog that waits at the source instead of here.
+func (x *indexer) noteMore(s *source, more bool) {
+	now := x.term.Now()
+	if !more {
+		s.behindSince = 0
+		return
+	}
+	s.inStep = false
+	if s.behindSince == 0 && s.currentAt >= 0 && now-s.currentAt < healthyLag {
+		s.behindSince = now
+	}
+}
+
+// tickIntake estimates how long a change that arrives now would wait.
+func (x *indexer) tickIntake(now time.Duration) {
+	elapsed := min(now-x.tickedAt, 4*shard.TickInterval).Seconds()
+	limit := float64(x.options.MaxChangesPerSecond)
+	x.allowed = min(x.allowed+limit*elapsed, 2*limit*shard.TickInterval.Seconds())
+	x.hand()
+
+	x.backlog = 0
+	if len(x.pending) > 0 {
+		x.backlog = now - x.pending[0].arrived
+	}
+	if x.backlog < shard.TickInterval || elapsed == 0 {
+		x.rate = 0
+	} else if rate := float64(x.drained) / elapsed; x.rate == 0 {
+		x.rate = rate
+	} else {
+		x.rate += (rate - x.rate) / 4
+	}
+	if x.backlog > urgentInterval && x.rate > 0 {
+		x.backlog = time.Duration(float64(x.effects) / x.rate * float64(time.Second))
+	}
+	for _, s := range x.feeds {
+		if s.behindSince != 0 && now-s.behindSince < 2*healthyLag && s.queued > 0 {
+			x.backlog = max(x.backlog, now-s.behindSince)
+		}
+	}
+	x.tickedAt, x.drained = now, 0
+}

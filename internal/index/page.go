@@ -1,0 +1,182 @@
+package index
+
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// A page ends with the row that passes this size.
+	maxPageBytes = 2 << 20
+	// At most so many rows are being checked at a time.
+	maxChecks = 128
+)
+
+// page is rows in the query's order. A row's fields are the whole record, and
+// its version the record's, if the plan asks for that.
+type page struct {
+	rows []entry
+	more bool // if so, there is at least one row
+	lag  lag
+}
+
+// cut ends the page at its limit, at its size, or at the last key that is known
+// to have nothing unseen before it. A nil horizon is the end of the range.
+func (pg *page) cut(p *schema.Plan, horizon []byte) {
+	n, size := 0, 0
+	for n < len(pg.rows) && n < p.Limit && size < maxPageBytes && (horizon == nil || order(p, pg.rows[n].key, horizon) <= 0) {
+		size += len(pg.rows[n].fields)
+		n++
+	}
+	pg.more = horizon != nil || n < len(pg.rows)
+	pg.rows = pg.rows[:n]
+}
+
+func (pg page) full(p *schema.Plan) bool {
+	size := 0
+	for _, row := range pg.rows {
+		size += len(row.fields)
+	}
+	return len(pg.rows) == p.Limit || size >= maxPageBytes
+}
+
+// reading is one bucket's page in the making. It goes in rounds: take the next
+// entries, check at the base shards those that might have stopped matching, and
+// go on until the page is full or the range ends.
+type reading struct {
+	*leader
+	req    *shard.Request
+	plan   *schema.Plan
+	done   func(page)
+	lo, hi []byte // what is left of the range
+	// horizon is the last entry taken, or nil once the range has ended.
+	horizon []byte
+	// Rows known to match. One that has moved may lie beyond the horizon.
+	found    []entry
+	lag      lag
+	checking int // calls under way
+	checked  bool
+}
+
+func (l *leader) readPage(req *shard.Request, p *schema.Plan, done func(page)) {
+	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi}
+	r.round(p.Limit)
+}
+
+// round runs without a break, so entries, intents and lag are of one moment.
+func (r *reading) round(want int) {
+	if err := r.refusal(r.term.View()); err != nil {
+		r.req.Fail(err)
+		return
+	}
+	r.lag = max(r.lag, r.indexer.lag())
+	var doubtful []entry
+	var last []byte
+	r.horizon = nil
+	r.scanEntries(r.lo, r.hi, r.plan.Descending, func(e entry) bool {
+		if want == 0 || len(doubtful) == maxChecks {
+			r.horizon = last
+			return false
+		}
+		want, last = want-1, e.key
+		doubtful = append(doubtful, e)
+		return true
+	})
+	if r.plan.Descending {
+		r.hi = last
+	} else {
+		r.lo = append(last[:len(last):len(last)], 0)
+	}
+
+	r.checking = 1
+	for len(doubtful) > 0 {
+		source := r.sourceOf(doubtful[0].recordKey())
+		var keys [][]byte
+		others := doubtful[:0]
+		for _, e := range doubtful {
+			if r.sourceOf(e.recordKey()) == source {
+				keys = append(keys, e.recordKey())
+			} else {
+				others = append(others, e)
+			}
+		}
+		doubtful = others
+		r.check(source, keys)
+	}
+	r.checkEnded()
+}
+
+// check reads records, and keeps those that match now, wherever in the range that puts them.
+func (r *reading) check(source int, keys [][]byte) {
+	r.checking++
+	r.checked = true
+	r.readRecords(r.term, r.req, source, keys, func(read *wire.ReadReply) {
+		for i, doc := range read.Records {
+			now, ok := r.entryOf(doc, read.Versions[i], keys[i])
+			if !ok || bytes.Compare(now.Key, r.plan.Lo) < 0 || bytes.Compare(now.Key, r.plan.Hi) >= 0 || !r.plan.Accepts(doc) {
+				continue
+			}
+			if !r.plan.Whole {
+				doc = now.Fields
+			}
+			r.found = append(r.found, entry{key: now.Key, recordAt: now.RecordAt, version: read.Versions[i], fields: doc})
+		}
+		if rest := keys[len(read.Records):]; len(rest) > 0 {
+			r.check(source, rest)
+		}
+		r.checkEnded()
+	})
+}
+
+func (r *reading) checkEnded() {
+	if r.checking--; r.checking > 0 {
+		return
+	}
+	if r.checked {
+		r.found = arrange(r.plan, r.found)
+	}
+	pg := page{rows: r.found, lag: r.lag}
+	pg.cut(r.plan, r.horizon)
+	switch missing := r.plan.Limit - len(pg.rows); {
+	case r.horizon == nil || pg.full(r.plan):
+		r.done(pg)
+	case r.plan.Filtered():
+		r.round(maxChecks)
+	default:
+		r.round(missing + missing/4)
+	}
+}
+
+func (pg page) asAnswer(p *schema.Plan) *wire.Reply {
+	reply := &api.QueryReply{LagMs: pg.lag.milliseconds(), Records: make([][]byte, len(pg.rows))}
+	for i, row := range pg.rows {
+		if reply.Records[i] = row.fields; p.Whole {
+			reply.Versions = append(reply.Versions, row.version)
+		}
+	}
+	if pg.more {
+		reply.Cursor = p.Cursor(pg.rows[len(pg.rows)-1].key)
+	}
+	return &wire.Reply{Result: &wire.Reply_Query{Query: reply}}
+}
+
+func (pg page) asBucket() *wire.Reply {
+	b := &wire.BucketReply{More: pg.more, LagMs: pg.lag.milliseconds()}
+	for _, row := range pg.rows {
+		b.Keys, b.RecordAts = append(b.Keys, row.key), append(b.RecordAts, uint32(row.recordAt))
+		b.Records, b.Versions = append(b.Records, row.fields), append(b.Versions, row.version)
+	}
+	return &wire.Reply{Result: &wire.Reply_Bucket{Bucket: b}}
+}
+
+func pageOf(b *wire.BucketReply) page {
+	pg := page{more: b.More, lag: lagOf(b.LagMs), rows: make([]entry, len(b.Keys))}
+	for i, key := range b.Keys {
+		pg.rows[i] = entry{key: key, recordAt: int(b.RecordAts[i]), version: b.Versions[i], fields: b.Records[i]}
+	}
+	return pg
+}

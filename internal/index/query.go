@@ -1,0 +1,167 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/token"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// plan is a checked query, with the positions that its tokens name in this table.
+type plan struct {
+	*schema.Plan
+	positions []token.Position
+}
+
+func (m *machine) plan(view *topology.View, q *api.QueryRequest) (plan, *api.Error) {
+	checked, err := m.schema.Plan(q)
+	if err != nil {
+		return plan{}, shard.AsError(err)
+	}
+	p := plan{Plan: checked}
+	for _, text := range q.Tokens {
+		t, err := token.Parse(text)
+		if err != nil {
+			return plan{}, shard.AsError(err)
+		}
+		if t.Cluster != view.Cluster {
+			return plan{}, api.Errorf(api.Error_INVALID, "a token is from another cluster")
+		}
+		for _, at := range t.Positions {
+			if at.Table != m.table.Id {
+				continue
+			}
+			if _, ok := m.sources[at.Shard]; !ok {
+				return plan{}, api.Errorf(api.Error_INVALID, "a token names a shard that table %q does not have", m.table.Name)
+			}
+			p.positions = append(p.positions, at)
+		}
+	}
+	return p, nil
+}
+
+// query serves a client at a value's first bucket, or that bucket at another.
+func (l *leader) query(req *shard.Request, q *api.QueryRequest, first bool) {
+	view := l.term.View()
+	if err := l.refusal(view); err != nil {
+		if err.Code == api.Error_INDEX_NOT_READY && view.Version < req.CatalogVersion && !req.Answered() {
+			// The caller has heard that the index is ready, and this node soon will.
+			req.Late = func() *api.Error { return err }
+			l.term.After(refetchPause, func() { l.query(req, q, first) })
+		} else {
+			req.Fail(err)
+		}
+		return
+	}
+	p, err := l.plan(view, q)
+	switch {
+	case err != nil:
+		req.Fail(err)
+	case first && !l.isFirstBucket(p.Value):
+		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", l.id))
+	case l.unique():
+		l.lookUp(req, p.Plan) // Always current, so it need not wait for tokens.
+	default:
+		l.whenCurrent(req, p, func() {
+			if first {
+				l.mergeBuckets(req, q, p.Plan)
+			} else {
+				l.readPage(req, p.Plan, func(part page) { req.Reply(part.asBucket()) })
+			}
+		})
+	}
+}
+
+// whenCurrent calls done once this leader is confirmed and has reached the tokens.
+func (l *leader) whenCurrent(req *shard.Request, p plan, done func()) {
+	w := &wait{left: 1, abandoned: req.Answered, done: done}
+	for _, at := range p.positions {
+		l.indexer.await(l.sources[at.Shard], at.LSN, w)
+	}
+	if w.left > 1 {
+		req.Late = l.notCurrent
+	}
+	l.term.Confirm(w.arrive)
+}
+
+func (l *leader) notCurrent() *api.Error {
+	err := api.Errorf(api.Error_NOT_CURRENT, "index %q has not yet reached a token; try again, or query without it", l.index.Name)
+	err.LagMs, err.RetryAfterMs = l.indexer.lag().milliseconds(), 25+l.term.Rand().Uint32N(75)
+	return err
+}
+
+// mergeBuckets reads every bucket of a value. The width is read after the
+// confirmation, so it covers every write that committed before the query came.
+func (l *leader) mergeBuckets(req *shard.Request, q *api.QueryRequest, p *schema.Plan) {
+	width := l.width(p.Value)
+	parts := make([]page, 0, width)
+	arrived := func(part page) {
+		if parts = append(parts, part); len(parts) == width {
+			req.Reply(merge(p, parts).asAnswer(p))
+		}
+	}
+	if width > 1 && len(q.Tokens) > 0 {
+		req.Late = l.notCurrent
+	}
+	for bucket := 1; bucket < width; bucket++ {
+		to := schema.BucketShard(l.index.Ranges, p.Value, bucket)
+		// Its deadline falls just after ours, so that Late decides what is said.
+		l.term.Call(to, &wire.Request{Op: &wire.Request_Bucket{Bucket: q}}, req.Deadline-l.term.Now()+refetchPause, func(reply *wire.Reply) {
+			if reply.Error != nil {
+				req.Fail(reply.Error)
+			} else {
+				arrived(pageOf(reply.GetBucket()))
+			}
+		})
+	}
+	l.readPage(req, p, arrived)
+}
+
+// merge joins buckets in key order, as far as all of them are known.
+func merge(p *schema.Plan, parts []page) page {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	var all page
+	var horizon []byte
+	for _, part := range parts {
+		all.rows, all.lag = append(all.rows, part.rows...), max(all.lag, part.lag)
+		if part.more {
+			if last := part.rows[len(part.rows)-1].key; horizon == nil || order(p, last, horizon) < 0 {
+				horizon = last
+			}
+		}
+	}
+	all.rows = arrange(p, all.rows)
+	all.cut(p, horizon)
+	return all
+}
+
+// order compares entry keys in the query's direction.
+func order(p *schema.Plan, a, b []byte) int {
+	if p.Descending {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}
+
+// arrange sorts rows, and keeps each record once: it may have moved while the page was read.
+func arrange(p *schema.Plan, rows []entry) []entry {
+	slices.SortFunc(rows, func(a, b entry) int { return order(p, a.key, b.key) })
+	seen := make(map[string]bool, min(len(rows), p.Limit+1))
+	kept := rows[:0]
+	for _, row := range rows {
+		if !seen[string(row.recordKey())] {
+			seen[string(row.recordKey())] = true
+			if kept = append(kept, row); len(kept) > p.Limit {
+				break
+			}
+		}
+	}
+	return kept
+}

@@ -24,10 +24,10 @@ type leader struct {
 	live         []*write
 	lastSequence uint64
 
-	feeds  map[uint32]*feed // by index shard
+	feeds  map[uint32]*feed             // by index shard
 	widths map[uint32]map[string]uint32 // by build and value, as first buckets have announced them
 
-	scanning map[uint32]bool // by build
+	scanning           map[uint32]bool // by build
 	defining, trimming bool
 	// Requests that came before the table's definition.
 	early         []*shard.Request

@@ -28,8 +28,8 @@ type heat struct {
 	counters [8]counter
 	since    time.Duration
 	received uint64 // the sum of the sources' LSNs at `since`
-	current bool // at `since`
-	coolAt time.Duration
+	current  bool   // at `since`
+	coolAt   time.Duration
 }
 
 type counter struct {

@@ -41,8 +41,10 @@ type piece struct {
 	arrived time.Duration
 }
 
-func (in *intake) full() bool    { return in.bytes > maxIntakeBytes }
-func (in *intake) hasRoom() bool { return in.bytes < roomBytes && in.backlog < urgentInterval || len(in.pending) == 0 }
+func (in *intake) full() bool { return in.bytes > maxIntakeBytes }
+func (in *intake) hasRoom() bool {
+	return in.bytes < roomBytes && in.backlog < urgentInterval || len(in.pending) == 0
+}
 
 func (x *indexer) enqueue(s *source, feed *wire.Feed, proof *stamp, logged bool) {
 	if !logged && s.queued == 0 {

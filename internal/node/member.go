@@ -81,7 +81,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	requests := metrics.NewRequests()
-	h, err := host.New(host.Config{
+	h := host.New(host.Config{
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine,
 		Open: n.openShard, Network: n.transport, Silence: n.Silence, Log: n.Log, Fatal: n.Fatal,
 		Agent: func(env shard.AgentEnv) shard.Agent {
@@ -90,9 +90,6 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 			})
 		},
 	})
-	if err != nil {
-		return err
-	}
 	c, err := n.dialSelf(ctx, h)
 	if err != nil {
 		return err

@@ -39,6 +39,10 @@ type Config struct {
 	AwayAfter      time.Duration
 	Silence        time.Duration
 	IndexRateLimit int
+	// HotRate is how many new entries a second get an index value spread.
+	HotRate int
+	// ChangeLogBytes bounds each base shard's change log.
+	ChangeLogBytes int64
 
 	Log *slog.Logger
 	// Fatal is told when the disk fails, is full or is corrupt. It must not return.

@@ -15,10 +15,12 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/agent"
+	"github.com/ledgerline/ledgerline/internal/base"
 	"github.com/ledgerline/ledgerline/internal/budget"
 	"github.com/ledgerline/ledgerline/internal/catalog"
 	"github.com/ledgerline/ledgerline/internal/console"
 	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/index"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/metrics"
@@ -134,6 +136,10 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	switch kind {
 	case api.Shard_CATALOG:
 		return catalog.Open(space, state, catalog.Options{AwayAfter: n.AwayAfter})
+	case api.Shard_BASE:
+		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes})
+	case api.Shard_INDEX:
+		return index.Open(id, space, state, index.Options{MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate})
 	}
 	n.Fatal(fmt.Errorf("shard %d is of kind %d, which this version of Ledgerline does not know", id, kind))
 	return nil

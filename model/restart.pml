@@ -103,7 +103,9 @@ inline checkFloor(i) {
 }
 
 inline hear(i, j) {
-  n[i].answered[j] = true; n[i].reported[j] = n[j].log;
+  /* Each answer is enough by itself, so the lowest is kept. */
+  if :: !n[i].answered[j] || n[j].log < n[i].reported[j] -> n[i].reported[j] = n[j].log :: else fi;
+  n[i].answered[j] = true;
   if :: !open(i) -> n[i].highest = max(n[i].highest, n[j].term) :: else fi;
   if
   :: !open(i) && heardEnough(i) ->

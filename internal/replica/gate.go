@@ -34,7 +34,7 @@ type gate struct {
 	// The newest group heard of.
 	group *wire.Group
 	// By the replica that last reported them.
-	promoted map[uint64][]*api.Member
+	promoted map[uint64][]*wire.GroupChange
 	askAt    time.Duration
 }
 
@@ -59,23 +59,34 @@ func (g *gate) floor() (floor position) {
 }
 
 // gateVoters returns the other voters of the newest group known, and any that may have joined it.
-func (r *replica) gateVoters() []*api.Member {
-	group := r.applied.Group
+func (r *replica) gateVoters() (others []*api.Member) {
+	group, plan := r.applied.Group, r.set.View().Shard(r.shard)
 	if r.gate.group.GetIndex() > group.Index {
 		group = r.gate.group
 	}
 	voters := group.Voters
 	if len(voters) == 0 {
-		voters = r.set.View().Shard(r.shard).GetMembers()
+		voters = plan.GetMembers()
 	}
-	others := r.addOthers(nil, voters)
+	add := func(m *api.Member, placementVersion uint64) {
+		if plan != nil && plan.Version >= placementVersion && memberOf(plan.Members, m.Replica) == nil {
+			// It was removed and has deleted itself, though all who are left may have
+			// forgotten that. The catalog's members include whoever took its place.
+			others = r.addOthers(others, plan.Members...)
+		} else {
+			others = r.addOthers(others, m)
+		}
+	}
 	for _, v := range voters {
-		others = r.addOthers(others, r.gate.promoted[v.Replica])
+		add(v, group.PlacementVersion)
+		for _, change := range r.gate.promoted[v.Replica] {
+			add(change.Member, change.PlacementVersion)
+		}
 	}
 	return others
 }
 
-func (r *replica) addOthers(to, members []*api.Member) []*api.Member {
+func (r *replica) addOthers(to []*api.Member, members ...*api.Member) []*api.Member {
 	for _, m := range members {
 		if m.Replica != r.id && memberOf(to, m.Replica) == nil {
 			to = append(to, m)
@@ -103,7 +114,7 @@ func (r *replica) tickGate(now time.Duration) {
 	if now >= r.gate.askAt {
 		r.gate.askAt = now + gateAskInterval
 		// The catalog's members too: this disk's voters may all have moved on.
-		for _, m := range r.addOthers(r.gateVoters(), r.set.View().Shard(r.shard).GetMembers()) {
+		for _, m := range r.addOthers(r.gateVoters(), r.set.View().Shard(r.shard).GetMembers()...) {
 			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: &wire.GateQuery{To: m.Replica, Run: r.set.Run}}})
 		}
 	}

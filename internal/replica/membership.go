@@ -66,8 +66,8 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 	}
 }
 
-// promoted returns the members that entries not yet applied make voters.
-func (r *replica) promoted() (members []*api.Member) {
+// promoted returns the changes not yet applied that make a member a voter.
+func (r *replica) promoted() (changes []*wire.GroupChange) {
 	for next := r.applied.Index + 1; next <= r.log.LastIndex(); {
 		entries, err := r.log.Entries(next, r.log.LastIndex()+1, 1<<20)
 		if err != nil {
@@ -76,13 +76,13 @@ func (r *replica) promoted() (members []*api.Member) {
 		for _, e := range entries {
 			if e.GetType() == raftpb.EntryConfChange {
 				if cc, change := groupChange(e); cc.GetType() == raftpb.ConfChangeAddNode {
-					members = append(members, change.Member)
+					changes = append(changes, change)
 				}
 			}
 		}
 		next += uint64(len(entries))
 	}
-	return members
+	return changes
 }
 
 // move takes the next step towards what the catalog wants, if there is one.

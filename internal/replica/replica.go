@@ -70,7 +70,7 @@ func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
 		log.SetMeta(wire.Encode(meta))
 	}
 	if meta.WholeInRun != s.Run {
-		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}, promoted: map[uint64][]*api.Member{}}
+		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}, promoted: map[uint64][]*wire.GroupChange{}}
 	}
 	r.startRaft()
 	return r

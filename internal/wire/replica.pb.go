@@ -692,7 +692,7 @@ type GateAnswer struct {
 	LastIndex uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Group     *Group                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	// Those whom entries not yet applied make voters. Others may know them as such.
-	Promoted      []*api.Member `protobuf:"bytes,7,rep,name=promoted,proto3" json:"promoted,omitempty"`
+	Promoted      []*GroupChange `protobuf:"bytes,7,rep,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,7 +769,7 @@ func (x *GateAnswer) GetGroup() *Group {
 	return nil
 }
 
-func (x *GateAnswer) GetPromoted() []*api.Member {
+func (x *GateAnswer) GetPromoted() []*GroupChange {
 	if x != nil {
 		return x.Promoted
 	}
@@ -1102,7 +1102,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"generation\"-\n" +
 	"\tGateQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xe3\x01\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xea\x01\n" +
 	"\n" +
 	"GateAnswer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x10\n" +
@@ -1111,8 +1111,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12,\n" +
-	"\x05group\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x121\n" +
-	"\bpromoted\x18\a \x03(\v2\x15.ledgerline.v1.MemberR\bpromoted\"\xbf\x01\n" +
+	"\x05group\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x128\n" +
+	"\bpromoted\x18\a \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\"\xbf\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1177,7 +1177,7 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	14, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	3,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	3,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	13, // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.v1.Member
+	4,  // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name

@@ -261,13 +261,9 @@ func (m *GateAnswer) CloneVT() *GateAnswer {
 	r.LastIndex = m.LastIndex
 	r.Group = m.Group.CloneVT()
 	if rhs := m.Promoted; rhs != nil {
-		tmpContainer := make([]*api.Member, len(rhs))
+		tmpContainer := make([]*GroupChange, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.Member }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*api.Member)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Promoted = tmpContainer
 	}
@@ -714,16 +710,12 @@ func (this *GateAnswer) EqualVT(that *GateAnswer) bool {
 		vy := that.Promoted[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &api.Member{}
+				p = &GroupChange{}
 			}
 			if q == nil {
-				q = &api.Member{}
+				q = &GroupChange{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*api.Member) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1475,24 +1467,12 @@ func (m *GateAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Promoted) > 0 {
 		for iNdEx := len(m.Promoted) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Promoted[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Promoted[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Promoted[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x3a
 		}
@@ -2038,13 +2018,7 @@ func (m *GateAnswer) SizeVT() (n int) {
 	}
 	if len(m.Promoted) > 0 {
 		for _, e := range m.Promoted {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3684,17 +3658,9 @@ func (m *GateAnswer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Promoted = append(m.Promoted, &api.Member{})
-			if unmarshal, ok := interface{}(m.Promoted[len(m.Promoted)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Promoted[len(m.Promoted)-1]); err != nil {
-					return err
-				}
+			m.Promoted = append(m.Promoted, &GroupChange{})
+			if err := m.Promoted[len(m.Promoted)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -5749,17 +5715,9 @@ func (m *GateAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Promoted = append(m.Promoted, &api.Member{})
-			if unmarshal, ok := interface{}(m.Promoted[len(m.Promoted)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Promoted[len(m.Promoted)-1]); err != nil {
-					return err
-				}
+			m.Promoted = append(m.Promoted, &GroupChange{})
+			if err := m.Promoted[len(m.Promoted)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

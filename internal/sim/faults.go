@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// longest is how long a fault may last. It is more than a lease and the wait after it.
+const longest = 6 * time.Second
+
+// planFaults draws which kinds of fault this schedule has, and then when. A
+// schedule with few kinds goes deeper into each than one with all of them.
+func (w *world) planFaults(within time.Duration) {
+	all := []func(){
+		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
+		w.stallLinks, w.addNoise, w.slowLinks, w.slowOneDisk, w.jumpClock, w.drainOne, w.addMachine,
+	}
+	kinds := make([]func(), between(w.schedule, 1, 8))
+	for i := range kinds {
+		kinds[i] = oneOf(w.schedule, all...)
+	}
+	inject := func(at time.Duration, fault func()) {
+		w.after(at, func() {
+			if !w.healed {
+				w.stats.Faults++
+				fault()
+			}
+		})
+	}
+	var at time.Duration
+	for range between(w.schedule, 1, 12) {
+		// Half of them strike while the cluster is recovering from the last.
+		if at += w.upTo(time.Second); w.chance(50) {
+			at = between(w.schedule, 0, within)
+		}
+		inject(at, oneOf(w.schedule, kinds...))
+	}
+	// The promises allow for the loss of one disk at a time.
+	if w.chance(60) {
+		inject(between(w.schedule, 0, within/2), oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.emptyDisk, w.loseMachine))
+	}
+}
+
+// during undoes a fault after a while, or when everything is healed.
+func (w *world) during(d time.Duration, undo func()) {
+	once := func() {
+		if first := undo; first != nil {
+			undo = nil
+			first()
+		}
+	}
+	w.undos = append(w.undos, once)
+	w.after(d, once)
+}
+
+func (w *world) heal() {
+	w.note("every fault ends")
+	w.healed = true
+	for _, undo := range w.undos {
+		undo()
+	}
+}
+
+// raise counts one more fault on each of the counters, for a while.
+func (w *world) raise(what string, d time.Duration, counters ...*int) {
+	w.note("for %v: %s", d, what)
+	for _, n := range counters {
+		*n++
+		w.during(d, func() { *n-- })
+	}
+}
+
+// victim is as often as not the leader of some shard.
+func (w *world) victim() *machine {
+	if t := w.truths[oneOf(w.schedule, w.view.Shards()...).Id]; t != nil && t.term != 0 && w.chance(50) {
+		return t.leaders[t.term].machine
+	}
+	return oneOf(w.schedule, w.machines...)
+}
+
+// keepDown crashes a machine, and starts it again when no fault holds it any more.
+func (m *machine) keepDown(d time.Duration, power bool) {
+	m.crash(power)
+	m.held++
+	m.during(d, func() {
+		m.held--
+		m.boot()
+	})
+}
+
+func (w *world) crashOne() { w.victim().keepDown(w.upTo(longest), w.chance(50)) }
+
+func (w *world) crashMany() {
+	share, power := oneOf(w.schedule, 60, 100), w.chance(70)
+	for _, m := range w.machines {
+		if w.chance(share) {
+			m.keepDown(w.upTo(time.Second), power)
+		}
+	}
+}
+
+// stopGently lets a node hand over its leadership first.
+func (w *world) stopGently() {
+	if p := w.victim().process; p != nil {
+		w.note("%s is asked to stop", p.machine)
+		ended, cancel := context.WithCancel(context.Background())
+		cancel() // HandOver begins, and does not wait.
+		p.do(func() { p.host.HandOver(ended) })
+		w.during(w.upTo(time.Second), func() {
+			p.machine.crash(false)
+			p.machine.boot()
+		})
+	}
+}
+
+func (w *world) freezeOne() { w.victim().freeze(w.upTo(longest)) }
+
+func (m *machine) freeze(d time.Duration) {
+	if p := m.process; p != nil {
+		m.note("for %v: %s is frozen", d, m)
+		p.freeze(d)
+		if d > time.Second {
+			p.sighting = nil // It must know that it is no witness any more.
+		}
+	}
+}
+
+// linksWhere returns a part of each link that is among the chosen.
+func linksWhere[T any](w *world, chosen func(from, to *machine) bool, part func(*link) T) (parts []T) {
+	for _, from := range w.machines {
+		for _, to := range w.machines {
+			if from != to && chosen(from, to) {
+				parts = append(parts, part(&from.links[to.number]))
+			}
+		}
+	}
+	return parts
+}
+
+func (w *world) cut(what string, d time.Duration, chosen func(from, to *machine) bool) {
+	w.raise(what, d, linksWhere(w, chosen, func(l *link) *int { return &l.cut })...)
+}
+
+// around chooses the links from a machine, those to it, or both.
+func (w *world) around(m *machine) (string, func(from, to *machine) bool) {
+	way := oneOf(w.schedule, "from", "to", "from and to", "from and to")
+	return "links " + way + " " + m.String(), func(from, to *machine) bool { return from == m && way != "to" || to == m && way != "from" }
+}
+
+func (w *world) isolateOne() {
+	name, chosen := w.around(w.victim())
+	w.cut(name+" are cut", w.upTo(longest), chosen)
+}
+
+func (w *world) split() {
+	a, b := w.victim(), w.victim()
+	w.cut(a.String()+" and "+b.String()+" are cut off", w.upTo(longest), func(from, to *machine) bool {
+		return (from == a || from == b) != (to == a || to == b)
+	})
+}
+
+func (w *world) cutOneLink() {
+	a, b, both := w.victim(), w.victim(), w.chance(50)
+	w.cut("the link from "+a.String()+" to "+b.String()+" is cut", w.upTo(longest), func(from, to *machine) bool {
+		return from == a && to == b || both && from == b && to == a
+	})
+}
+
+// stallLinks loses nothing: it all arrives at once, and late.
+func (w *world) stallLinks() {
+	name, chosen := w.around(w.victim())
+	d, share := w.upTo(longest), oneOf(w.schedule, 50, 100)
+	w.note("for %v: %d%% of %s stall", d, share, name)
+	for _, l := range linksWhere(w, chosen, func(l *link) *link { return l }) {
+		if w.chance(share) {
+			l.busyUntil = max(l.busyUntil, w.now+d)
+		}
+	}
+}
+
+func (w *world) addNoise() {
+	all := func(_, _ *machine) bool { return true }
+	w.raise("frames are lost and repeated", w.upTo(longest), linksWhere(w, all, func(l *link) *int { return &l.noisy })...)
+}
+
+func (w *world) slowLinks() {
+	name, chosen := w.around(w.victim())
+	w.raise(name+" are slow", w.upTo(longest), linksWhere(w, chosen, func(l *link) *int { return &l.slow })...)
+}
+
+func (w *world) slowOneDisk() {
+	m := w.victim()
+	w.raise("the disk of "+m.String()+" is slow", w.upTo(longest), &m.slowDisk)
+}
+
+func (w *world) jumpClock() {
+	m, by := w.victim(), oneOf[time.Duration](w.schedule, -1, 1)*w.upTo(oneOf(w.schedule, 10*time.Second, 24*time.Hour))
+	w.note("the wall clock of %s jumps by %v", m, by)
+	m.wallError += by
+}
+
+func (w *world) drainOne() {
+	name := w.victim().String()
+	w.note("%s is drained", name)
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: name}}, func() {
+		w.during(w.upTo(longest), func() {
+			w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: name}}, nil)
+		})
+	})
+}
+
+func (w *world) addMachine() {
+	if len(w.machines) < maxMachines {
+		w.newMachine().boot()
+	}
+}

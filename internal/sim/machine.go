@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/agent"
+	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// maxTurns without time passing mean that a node spins.
+const maxTurns = 10_000
+
+// machine is a computer with a name. It outlives its processes and its disks.
+type machine struct {
+	*world
+	number  int
+	disk    *disk
+	process *process // nil while it is down, or joining
+	links   [maxMachines]link
+
+	joining bool
+	// dark says that the machine is off, so that nothing refuses connections.
+	dark bool
+	// held counts the faults that keep it down.
+	held      int
+	slowDisk  int
+	wallError time.Duration
+}
+
+// disk is all that a node keeps in its folder.
+type disk struct {
+	store  uint64
+	node   uint32 // 0 until the store has joined
+	view   *api.Delta
+	files  *vfs.MemFS
+	engine *memkv.Engine
+}
+
+// process is one run of a node.
+type process struct {
+	*world
+	machine *machine
+	node    uint32
+	run     uint64
+	host    *host.Host
+	logs    *raftlog.Store
+
+	startedAt time.Duration
+	// Until thawAt nothing runs, and what is due gathers in frozen.
+	thawAt time.Duration
+	frozen []func()
+	// These keep the schedule from filling with repeats.
+	turnDue, syncDue bool
+	alarmAt          time.Duration
+
+	// sighting is the last beat of the world's suspect that was sent to this process.
+	sighting *wire.Beat
+}
+
+func (w *world) newDisk() *disk {
+	return &disk{store: w.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: memkv.New()}
+}
+
+// image returns the disk as a loss of power at this instant would leave it.
+func (m *machine) image() *disk {
+	d := *m.disk
+	d.files, d.engine = d.files.CrashClone(vfs.CrashCloneCfg{}), d.engine.Crash(m.rand)
+	return &d
+}
+
+func (m *machine) String() string { return fmt.Sprint("m", m.number) }
+
+func (m *machine) identity() *api.Node {
+	return &api.Node{Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String()}
+}
+
+// boot starts the node, and first has it join if its disk is new.
+func (m *machine) boot() {
+	if m.process != nil || m.joining || m.held > 0 {
+		return
+	}
+	run := m.rand.Uint64() | 1
+	if m.disk.node != 0 {
+		m.start(run)
+		return
+	}
+	m.joining, m.dark = true, false
+	join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: m.identity(), Run: run}}}
+	m.operator.askCatalog(join, func(reply *wire.CatalogReply, refusal *api.Error) {
+		if m.joining = false; refusal != nil {
+			m.fail("%s cannot join: %v", m, refusal)
+			return
+		}
+		m.disk.node, m.disk.view = reply.Node, reply.Delta
+		if m.held == 0 {
+			m.start(run)
+		}
+	})
+}
+
+func (m *machine) start(run uint64) {
+	d := m.disk
+	m.note("%s starts as node %d", m, d.node)
+	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d)}
+	m.process, m.dark, m.homes[d.node] = p, false, m
+	p.host = host.New(host.Config{
+		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
+		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
+		Agent: func(env shard.AgentEnv) shard.Agent {
+			return agent.New(env, agent.Config{Node: m.identity(), Run: run, Save: func(view *api.Delta) error {
+				d.view = view
+				return nil
+			}})
+		},
+		Fatal:              func(err error) { panic(err) },
+		Clock:              p,
+		SnapshotChunkBytes: m.snapshotChunkBytes,
+		Seed:               m.rand.Uint64() | 1,
+		Offload:            func(work func()) { p.later(m.diskLatency(), work) },
+	})
+	p.wake()
+}
+
+func (w *world) openLogs(d *disk) *raftlog.Store {
+	return must(raftlog.Open(raftlog.Config{FS: d.files, Dir: "log", SegmentBytes: 8 << 10, RetainBytes: w.retainBytes}))
+}
+
+// crash loses whatever was not synced. If only the process dies, its peers hear of it.
+func (m *machine) crash(power bool) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	m.note("%s crashes (power lost: %v)", m, power)
+	if m.chance(30) {
+		must(p.logs.Sync()) // The sync ended, but nobody learned of it.
+	}
+	m.count(p.host.Stats())
+	m.process, m.dark, m.disk = nil, power, m.image()
+	for _, other := range m.machines {
+		if q, l := other.process, &m.links[other.number]; q != nil && !power && l.cut == 0 {
+			q.later(max(l.busyUntil-m.now, m.latency()), func() { q.host.Disconnected(p.node) })
+		}
+	}
+}
+
+func (m *machine) diskLatency() time.Duration {
+	if m.slowDisk > 0 {
+		return m.upTo(time.Second)
+	}
+	return m.upTo(m.diskDelay)
+}
+
+// Now and Wall make a process a lane.Clock.
+func (p *process) Now() time.Duration { return p.now - p.startedAt }
+func (p *process) Wall() time.Time    { return time.Unix(1e9, 0).Add(p.now + p.machine.wallError) }
+
+func (p *process) alive() bool { return p.machine.process == p }
+
+// do runs f as soon as the process is awake, unless it dies first.
+func (p *process) do(f func()) {
+	switch {
+	case !p.alive():
+	case p.now < p.thawAt || len(p.frozen) > 0:
+		p.frozen = append(p.frozen, f)
+	default:
+		f()
+		p.wake()
+	}
+}
+
+func (p *process) later(d time.Duration, f func()) { p.after(d, func() { p.do(f) }) }
+
+func (p *process) freeze(d time.Duration) {
+	p.thawAt = max(p.thawAt, p.now+d)
+	p.after(d, func() {
+		if p.now >= p.thawAt {
+			due := p.frozen
+			p.frozen = nil
+			for _, f := range due {
+				p.do(f)
+			}
+			p.wake()
+		}
+	})
+}
+
+// wake gives the lanes their turns after a moment, in which more may arrive.
+func (p *process) wake() {
+	if !p.turnDue {
+		p.turnDue = true
+		p.after(p.upTo(200*time.Microsecond), p.turn)
+	}
+}
+
+func (p *process) turn() {
+	if p.turnDue = false; !p.alive() || p.now < p.thawAt {
+		return
+	}
+	var next time.Duration
+	for turns, worked := 0, true; worked; turns++ {
+		if worked, next = p.host.Step(); turns == maxTurns {
+			panic(fmt.Sprint(p.machine, " spins"))
+		}
+	}
+	if at := p.startedAt + next; at != p.alarmAt {
+		p.alarmAt = at
+		p.after(at-p.now, p.wake)
+	}
+	if view := p.host.View(); view.Version > p.view.Version {
+		p.view = view
+	}
+	if !p.syncDue {
+		p.syncDue = true
+		p.after(p.machine.diskLatency(), p.sync)
+	}
+}
+
+func (p *process) sync() {
+	if p.syncDue = false; p.alive() && must(p.logs.Sync()) {
+		p.wake()
+	}
+}

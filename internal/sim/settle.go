@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/placement"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+// settle waits until nothing is amiss, and fails the schedule if that takes too long.
+func (w *world) settle(when string) bool {
+	for deadline := w.now + patience; w.err == nil; w.sleep(pollInterval) {
+		reports := w.reports()
+		problem := w.problem(reports)
+		if problem == "" {
+			return true
+		}
+		if w.now > deadline {
+			w.fail("the cluster does not settle %s: %s", when, problem)
+		}
+		w.giveUpOnLost(reports)
+	}
+	return false
+}
+
+// giveUpOnLost does what an operator would if a shard waits for a machine that is lost for good.
+func (w *world) giveUpOnLost(reports []*wire.Report) {
+	lost := w.suspect.disk.node
+	if w.suspect.held == 0 || !slices.ContainsFunc(reports, func(r *wire.Report) bool { return slices.Contains(r.WaitingFor, lost) }) {
+		return
+	}
+	for _, p := range w.processes() {
+		p.do(func() { p.host.GiveUp(lost) })
+	}
+}
+
+func (w *world) processes() (running []*process) {
+	for _, m := range w.machines {
+		if m.process != nil {
+			running = append(running, m.process)
+		}
+	}
+	return running
+}
+
+func (w *world) reports() (all []*wire.Report) {
+	for _, p := range w.processes() {
+		reports, _ := p.host.Reports()
+		all = append(all, reports...)
+	}
+	return all
+}
+
+// problem names one thing that is amiss, if there is any.
+func (w *world) problem(reports []*wire.Report) string {
+	for _, m := range w.machines {
+		switch p := m.process; {
+		case m.held > 0:
+		case p == nil:
+			return fmt.Sprint(m, " cannot join")
+		case p.host.View().Version != w.view.Version || w.now < p.thawAt:
+			return fmt.Sprint(m, " has an old view")
+		}
+	}
+	for _, s := range w.view.Shards() {
+		if problem := w.shardProblem(s, reports); problem != "" {
+			return fmt.Sprintf("shard %d %s (%v)", s.Id, problem, s)
+		}
+	}
+	for _, t := range w.view.Tables() {
+		for _, x := range t.Indexes {
+			if x.State != api.Index_READY && x.State != api.Index_FAILED {
+				return fmt.Sprintf("index %s is %v", x.Name, x.State)
+			}
+		}
+	}
+	if w.altering > 0 {
+		return "a change to the catalog gets no answer"
+	}
+	return ""
+}
+
+func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
+	var leader *wire.Report
+	for _, r := range reports {
+		switch {
+		case r.Shard != s.Id:
+		case r.Term == 0:
+			return fmt.Sprint("waits at the gate for nodes ", r.WaitingFor)
+		case r.Term > leader.GetTerm():
+			leader = r
+		}
+	}
+	switch {
+	case leader == nil:
+		return "has no leader"
+	case int(leader.HealthyReplicas) < min(placement.Replicas, len(w.processes())):
+		return fmt.Sprint("has only ", leader.HealthyReplicas, " healthy replicas")
+	case len(w.processes()) > placement.Replicas && // Otherwise a replica may have nowhere to go.
+		slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Leaving }):
+		return "does not finish its move"
+	case leader.Index.GetIntents() > 0:
+		return fmt.Sprint("keeps ", leader.Index.Intents, " intents")
+	}
+	return ""
+}
+
+// sumUp counts what the schedule came to.
+func (w *world) sumUp() {
+	for _, p := range w.processes() {
+		w.count(p.host.Stats())
+	}
+	for _, r := range w.reports() {
+		w.stats.Spreads += len(r.Index.GetSpreads())
+	}
+	for _, s := range w.view.Shards() {
+		for _, m := range s.Members {
+			if !slices.ContainsFunc(s.Founders, func(f *api.Member) bool { return f.Replica == m.Replica }) {
+				w.stats.Moves++
+			}
+		}
+	}
+	for _, op := range w.history.Ops {
+		if w.stats.Calls++; op.Answered() {
+			w.stats.Answered++
+		}
+	}
+}

@@ -1,0 +1,208 @@
+// Package sim runs a whole cluster in one goroutine, under faults drawn from a
+// seed, and holds it to the promises.
+//
+// The host, Raft, the log and the catalog, base and index machines are the real
+// ones. The clock, the network, the disks and the clients are fakes, so a seed
+// decides everything, and a failure replays exactly:
+//
+//	go test ./internal/sim -run Schedules -schedules 100000   # search
+//	go test ./internal/sim -run Schedules -first 17 -story    # tell what seed 17 does
+//
+// A schedule fails if
+//
+//   - a node panics, or replicas of a shard disagree (watch.go);
+//   - the clients' history breaks a promise (package check); or
+//   - after the faults end, the cluster does not settle: every shard led and
+//     replicated, every build ended, no intent left, each index equal to its table.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/catalog"
+	"github.com/ledgerline/ledgerline/internal/check"
+	"github.com/ledgerline/ledgerline/internal/history"
+	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/topology"
+)
+
+const (
+	maxMachines = 6
+	// patience is how long a cluster without faults may take to settle.
+	patience = 45 * time.Second
+	// healthyLag is what P5 allows.
+	healthyLag = 2 * time.Second
+)
+
+// Result is how one schedule went.
+type Result struct {
+	Err error
+	// Digest is the same for runs in which the same things happened at the same times.
+	Digest uint64
+	Stats
+}
+
+// Stats shows that schedules do what they are meant to.
+type Stats struct {
+	Time                                 time.Duration
+	Calls, Answered                      int
+	Faults, OldDisks                     int
+	Elections, Snapshots, Moves, Spreads int
+	Builds, FailedBuilds                 int
+}
+
+// Add sums up two runs.
+func (s *Stats) Add(t Stats) {
+	*s = Stats{
+		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Faults + t.Faults, s.OldDisks + t.OldDisks,
+		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
+		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds,
+	}
+}
+
+// world is one schedule's cluster, with everything around it.
+type world struct {
+	*schedule
+	settings
+	machines []*machine
+	homes    map[uint32]*machine // by node
+	// suspect is the one machine whose disk may be lost.
+	suspect *machine
+	// view is the newest that any node has.
+	view   *topology.View
+	truths map[uint32]*truth // by shard
+
+	operator *client
+	altering int
+	history  history.History
+
+	undos  []func()
+	healed bool
+	stats  Stats
+	err    error
+}
+
+// settings differ from one schedule to the next.
+type settings struct {
+	networkDelay, diskDelay time.Duration
+	awayAfter               time.Duration
+	// With a short Raft log, a replica that falls behind needs a snapshot.
+	retainBytes int64
+	// With a short change log, an index that falls behind is rebuilt.
+	maxLogBytes int64
+	// Small chunks give faults time to strike a snapshot or a build half way.
+	snapshotChunkBytes, chunkRows int
+	hotRate                       int
+}
+
+// Run plays the schedule of a seed.
+func Run(seed uint64, story Story) (result Result) {
+	s := newSchedule(seed, story)
+	w := &world{schedule: s, homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, settings: settings{
+		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
+		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
+		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
+		retainBytes:        oneOf[int64](s, 24<<10, 64<<10, 1<<20),
+		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
+		snapshotChunkBytes: oneOf(s, 256, 4<<10),
+		chunkRows:          oneOf(s, 1, 3, 100),
+		hotRate:            oneOf(s, 0, 0, 5),
+	}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail("panic: %v\n%s", cause, debug.Stack())
+		}
+		w.stats.Time = w.now
+		result = Result{w.err, w.digest.Sum64(), w.stats}
+	}()
+	w.play()
+	return result
+}
+
+func (w *world) play() {
+	w.found()
+	load := newWorkload(w)
+	load.createTables()
+	if !w.settle("at the start") {
+		return
+	}
+
+	length := between(w.schedule, 2*time.Second, 10*time.Second)
+	load.start(length)
+	w.planFaults(length)
+	if w.sleep(length); w.err != nil {
+		return
+	}
+
+	w.heal()
+	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
+	if w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write") {
+		w.sleep(healthyLag)
+		load.audit()
+		w.await("the audit", func() bool { return load.running == 0 })
+	}
+	w.sumUp()
+	// A broken promise is the better explanation of a cluster that is stuck.
+	if err := check.History(&w.history, check.Options{Audited: w.err == nil}).Err(); err != nil {
+		w.err = errors.Join(err, w.err)
+	}
+}
+
+func (w *world) found() {
+	w.operator = w.newClient("operator")
+	var founders []*api.Node
+	var runs []uint64
+	for range oneOf(w.schedule, 3, 3, 4, 5) {
+		founders, runs = append(founders, w.newMachine().identity()), append(runs, w.rand.Uint64()|1)
+	}
+	genesis := catalog.Genesis(1, founders, runs)
+	w.view, w.suspect = (&topology.View{}).Apply(genesis), oneOf(w.schedule, w.machines...)
+	for i, m := range w.machines {
+		m.disk.node, m.disk.view = genesis.Nodes[i].Id, genesis
+		m.start(runs[i])
+	}
+}
+
+func (w *world) newMachine() *machine {
+	m := &machine{world: w, number: len(w.machines), disk: w.newDisk()}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+// processOf returns a node's process, or nil if it is not running.
+func (w *world) processOf(node uint32) *process {
+	if m := w.homes[node]; m != nil && m.process != nil && m.process.node == node {
+		return m.process
+	}
+	return nil
+}
+
+// fail ends the schedule. Only the first reason counts.
+func (w *world) fail(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf("at %.6fs: "+format, append([]any{w.now.Seconds()}, args...)...)
+	}
+}
+
+// wait runs the world until done, and reports whether that came in time.
+func (w *world) wait(limit time.Duration, done func() bool) bool {
+	return w.runUntil(limit, func() bool { return w.err != nil || done() }) && w.err == nil
+}
+
+func (w *world) sleep(d time.Duration) { w.wait(d, func() bool { return false }) }
+
+func (w *world) await(what string, done func() bool) bool {
+	if !w.wait(patience, done) {
+		w.fail("gave up waiting for %s", what)
+	}
+	return w.err == nil
+}
+
+func (w *world) count(s host.Stats) {
+	w.stats.Elections += int(s.Elections)
+	w.stats.Snapshots += int(s.SnapshotsInstalled)
+}

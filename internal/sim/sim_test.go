@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	first     = flag.Uint64("first", 1, "the first seed")
+	schedules = flag.Uint64("schedules", 60, "how many seeds to play")
+	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
+	story     = flag.Bool("story", false, "play only the first seed, and tell what happens")
+	storyOf   = flag.Uint("shard", 0, "with -story, also tell this shard's messages")
+)
+
+func TestSchedules(t *testing.T) {
+	if *story {
+		if err := Run(*first, Story{To: os.Stdout, Shard: uint32(*storyOf)}).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var (
+		taken          atomic.Uint64
+		players        sync.WaitGroup
+		mu             sync.Mutex
+		total          Stats
+		played, failed int
+	)
+	report := func(seed uint64, result Result) (enough bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(result.Stats)
+		if played++; result.Err != nil {
+			failed++
+			t.Errorf("seed %d (replay it with -first %[1]d -story): %v", seed, result.Err)
+		}
+		return failed >= *failures
+	}
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for n := taken.Add(1); n <= *schedules; n = taken.Add(1) {
+				if seed := *first + n - 1; report(seed, Run(seed, Story{})) {
+					return
+				}
+			}
+		})
+	}
+	players.Wait()
+	t.Logf("%d schedules, %d failed: %+v", played, failed, total)
+	// One schedule may be all outage, but refusing everything must not pass.
+	if failed == 0 && played >= 50 && total.Answered < total.Calls/2 {
+		t.Errorf("only %d of %d calls were answered", total.Answered, total.Calls)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := *first; seed < *first+*schedules/10; seed++ {
+		if a, b := Run(seed, Story{}), Run(seed, Story{}); a.Digest != b.Digest {
+			t.Errorf("seed %d went two ways: %+v and %+v", seed, a.Stats, b.Stats)
+		}
+	}
+}

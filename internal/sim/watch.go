@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/base"
+	"github.com/ledgerline/ledgerline/internal/catalog"
+	"github.com/ledgerline/ledgerline/internal/index"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// truth is what any replica of one shard has ever done. It catches a fault in
+// replication when it happens, whether or not a client would have noticed.
+type truth struct {
+	// digests holds, for each command, a digest of the log up to it.
+	digests []uint64
+	leaders map[uint64]*process // by term
+	term    uint64              // the latest that had a leader
+}
+
+// watched is a real machine that is held to the truth. Its place in the log is
+// kept in front of its state, so it follows restarts and snapshots.
+type watched struct {
+	shard.Machine
+	process *process
+	id      uint32
+	truth   *truth
+
+	commands, digest uint64
+}
+
+func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+	if p.truths[id] == nil {
+		p.truths[id] = &truth{leaders: map[uint64]*process{}}
+	}
+	w := &watched{process: p, id: id, truth: p.truths[id]}
+	if state != nil {
+		w.commands, w.digest = binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])
+		state = append([]byte(nil), state[16:]...) // Nil if it is empty, as the host would pass it.
+	}
+	switch kind {
+	case api.Shard_CATALOG:
+		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter})
+	case api.Shard_BASE:
+		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows})
+	case api.Shard_INDEX:
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate})
+	}
+	return w
+}
+
+func (w *watched) State() []byte {
+	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.commands), w.digest)
+	return append(place, w.Machine.State()...)
+}
+
+func (w *watched) Apply(command []byte) any {
+	w.digest = w.digest*31 + xxhash.Sum64(command)
+	if t := w.truth; w.commands == uint64(len(t.digests)) {
+		t.digests = append(t.digests, w.digest)
+	} else if t.digests[w.commands] != w.digest {
+		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
+	}
+	w.commands++
+	return w.Machine.Apply(command)
+}
+
+func (w *watched) Lead(term shard.Term) shard.Leader {
+	p, t, number := w.process, w.truth, term.Number()
+	p.note("%s leads shard %d in term %d", p.machine, w.id, number)
+	switch {
+	case t.leaders[number] != nil:
+		p.fail("shard %d has two leaders in term %d: %s and %s", w.id, number, t.leaders[number].machine, p.machine)
+	case number > t.term && w.commands < uint64(len(t.digests)):
+		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
+	}
+	t.leaders[number], t.term = p, max(t.term, number)
+	return w.Machine.Lead(term)
+}

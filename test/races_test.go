@@ -34,7 +34,7 @@ func TestRaces(t *testing.T) {
 		{"a unique build over duplicates fails and lists them", buildOverDuplicates},
 		{"indexing is held back", indexingHeldBack},
 		{"a deposed leader commits late", deposedLeader},
-		{"the leader dies with its claim sent", leaderDiesAt("claim-sent")},
+		{"the leader dies before it claims", leaderDiesAt("claim-sending")},
 		{"the leader dies with its claim granted", leaderDiesAt("claim-granted")},
 		{"the leader dies with its commit proposed", leaderDiesAt("commit-proposed")},
 		{"the leader dies with its commit applied", leaderDiesAt("commit-applied")},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -28,11 +29,14 @@ var faults = []fault{
 	{"full-disk", 1, (*nemesis).fullDisk},
 	{"drain", 1, (*nemesis).drain},
 	{"add-node", 1, (*nemesis).addNode},
-	{"failpoint", 6, (*nemesis).failpoint},
+	{"failpoint", 8, (*nemesis).failpoint},
 }
 
-// Failpoints are the steps at which a node may be told to die or stall.
+// Failpoints are the steps at which a node may be told to die or stall. At
+// index-feed it is told to hold indexing back instead.
 var Failpoints = []string{
+	"claim-sending", "intent-placed", "claim-granted", "commit-proposed", "commit-applied",
+	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-feed",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed",
 }
 
@@ -180,6 +184,9 @@ func (n *nemesis) addNode() (string, func()) {
 func (n *nemesis) failpoint() (string, func()) {
 	line := Failpoints[n.aim.IntN(len(Failpoints))] + [...]string{" exit", " exit", " sleep 300ms"}[n.aim.IntN(3)]
 	nodes := n.some(1 + n.aim.IntN(2))
+	if strings.HasPrefix(line, "index-feed") {
+		line, nodes = "index-feed skip", n.some(1+n.aim.IntN(n.Size()))
+	}
 	n.Arm(line, nodes...)
 	return fmt.Sprintf("%q at %s", line, names(nodes...)), func() {
 		n.Disarm(nodes...)

@@ -50,4 +50,6 @@ Every alteration is logged under its request id, also one that is refused or cha
 
 A member never stops leaving, which keeps moves safe without the catalog and the shard agreeing on anything. The price:
 if a move's destination dies and no other node can take the shard, the source stays marked as leaving, and keeps
-serving, until a node is added.
+serving, until a node is added. The simulation reached that state, and it looked harmless. It was not: such a shard
+never reports itself settled, so a later repair of it counted as a copy under way for ever, and eight of those stopped
+all repair onto that node. A copy now also ends when every member is a healthy voter.

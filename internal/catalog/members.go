@@ -39,7 +39,8 @@ func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
 			next := e.shard(s.Id)
 			next.Members = slices.DeleteFunc(next.Members, func(other *api.Member) bool { return other.Replica == m.Replica })
 		case !slices.Contains(s.Joining, m.Replica):
-		case settled:
+		// A shard with a leaving voter that no node can relieve never settles.
+		case settled || int(report.HealthyReplicas) >= len(s.Members):
 			e.shard(s.Id).Joining = nil
 		case l.lostJoiner(m):
 			// Placement then finds the shard a replica short, and adds one.

@@ -49,7 +49,7 @@ func shardProblems(view *topology.View, status *api.StatusReply) (all []string) 
 	}
 	all = note(all, "No leader, and so no service, for %s.", "shard", leaderless)
 	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. Start what is missing. "+
-		"If a node is lost for good, `ledgerline give-up NODE` goes on without it, and may lose writes that only it still had.", "node", awaited)
+		"If a node is lost for good, `ledgerline give-up NODE` goes on without it, at the risk of losing acknowledged writes.", "node", awaited)
 	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
 }
 

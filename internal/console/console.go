@@ -16,7 +16,7 @@ func Handler() http.Handler {
 	static, _ := fs.Sub(files, "static") // It fails only for a malformed name.
 	server := http.FileServerFS(static)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The page shows records and may hold a key, so nothing foreign may run in it or frame it.
+		// The page shows records, so nothing foreign may run in it or frame it.
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")

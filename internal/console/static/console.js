@@ -44,14 +44,8 @@ const keepDigits = (_, value, context) =>
   typeof value === 'number' && context && String(value) !== context.source && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value;
 
 async function call(path, body) {
-  const key = sessionStorage.getItem('key');
-  const response = await fetch(path, {
-    method: body ? 'POST' : 'GET',
-    headers: { 'Content-Type': 'application/json', ...(key && { Authorization: `Bearer ${key}` }) },
-    body,
-    signal: AbortSignal.timeout(15000),
-  });
-  if (response.status === 401 || response.status === 403) $('login').hidden = false;
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { method: body ? 'POST' : 'GET', body, signal: AbortSignal.timeout(15000) });
   const reply = JSON.parse(await response.text(), keepDigits);
   if (!response.ok) throw new Error(reply.error.message);
   return reply;
@@ -214,8 +208,9 @@ const chosenIndex = () => cluster.indexes.find(x => indexPath(x) === $('index').
 function drawIndexChoice() {
   const chosen = $('index').value;
   show('index', cluster.indexes.map(x => el('option', {}, indexPath(x))));
-  if (cluster.indexes.some(x => indexPath(x) === chosen)) $('index').value = chosen;
-  else suggestMatch();
+  const kept = cluster.indexes.findIndex(x => indexPath(x) === chosen);
+  $('index').selectedIndex = Math.max(kept, 0);
+  if (kept < 0) suggestMatch();
 }
 
 function suggestMatch() {
@@ -260,11 +255,5 @@ $('query').onsubmit = event => {
   remember('index', $('index').value);
   remember('match', $('match').value);
   query();
-};
-$('login').onsubmit = event => {
-  event.preventDefault();
-  sessionStorage.setItem('key', $('key').value.trim());
-  $('login').reset();
-  $('login').hidden = true;
 };
 poll();

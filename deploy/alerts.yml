@@ -1,0 +1,107 @@
+# Each runbook is a section of docs/operating.md.
+groups:
+  - name: ledgerline
+    rules:
+      - alert: LedgerlineShardsWithoutLeader
+        expr: max(ledgerline_cluster_shards) - sum(ledgerline_shards_led) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have no leader, or one that cannot be scraped."
+          runbook: Shards without a leader
+
+      - alert: LedgerlineCatalogDown
+        expr: absent(ledgerline_cluster_moves)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The catalog has no leader. Reads and writes go on, but nothing is repaired.
+          runbook: Shards without a leader
+
+      - alert: LedgerlineRequestsFailing
+        expr: sum(rate(ledgerline_request_failures_total[2m])) / sum(rate(ledgerline_request_duration_seconds_count[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail."
+          runbook: Slow or refused requests
+
+      - alert: LedgerlineIndexLagging
+        expr: max by (table, index) (ledgerline_index_lag_seconds) > 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Index {{ $labels.table }}/{{ $labels.index }} is {{ $value }} s behind."
+          runbook: Growing lag
+
+      - alert: LedgerlineIndexRebuilding
+        expr: max by (table, index) (ledgerline_index_state{state="rebuilding"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Index {{ $labels.table }}/{{ $labels.index }} fell off the change log, and refuses queries until it is rebuilt."
+          runbook: Growing lag
+
+      - alert: LedgerlineDiskFilling
+        expr: >-
+          ledgerline_disk_free_bytes / ledgerline_disk_size_bytes < 0.1
+          or ledgerline_disk_free_bytes / ledgerline_disk_size_bytes < 0.3 and predict_linear(ledgerline_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left, and stops when it is full."
+          runbook: A full disk
+
+      - alert: LedgerlineNodeDown
+        expr: up{job="ledgerline"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: A node is down
+
+      - alert: LedgerlineShardsWeak
+        expr: sum(ledgerline_shards_weak) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have long had too few healthy replicas."
+          runbook: A node is down
+
+      - alert: LedgerlineReplicasWaiting
+        expr: ledgerline_replicas_waiting > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} cannot tell whether their disk is current."
+          runbook: Shards without a leader
+
+      - alert: LedgerlineBuildFailed
+        expr: max by (table, index) (ledgerline_index_state{state="failed"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The build of {{ $labels.table }}/{{ $labels.index }} has failed."
+          runbook: A failed build
+
+      - alert: LedgerlineSlowQueries
+        expr: histogram_quantile(0.99, sum by (le) (rate(ledgerline_request_duration_seconds_bucket{op="query"}[5m]))) > 0.025
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of queries is {{ $value | humanizeDuration }}."
+          runbook: Slow or refused requests
+
+      - alert: LedgerlineWriteStalls
+        expr: increase(ledgerline_engine_write_stalls_total[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not keep up with compaction."
+          runbook: Slow or refused requests
+
+      - alert: LedgerlineElectionsRepeating
+        expr: sum(increase(ledgerline_elections_total[5m])) > max(ledgerline_cluster_shards)
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: Leaders keep changing. Look for a bad network or a starved machine.
+          runbook: Slow or refused requests

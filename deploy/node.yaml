@@ -1,0 +1,10 @@
+# The keys are the flags of `ledgerline node`. Only the first two differ between machines.
+name: db1
+zone: a
+
+dir: /var/lib/ledgerline
+listen: ":7100"
+http: ":7101"
+# The founders. Keep this list as it is when machines are added.
+peers: ["db1:7100", "db2:7100", "db3:7100"]
+certs: /etc/ledgerline/certs

@@ -165,19 +165,18 @@ func TestJoinerThatRestartsIsAddedAfresh(t *testing.T) {
 // With three nodes, a member that is leaving has nowhere to go, so its shard never settles.
 func TestShardsThatCannotSettleDoNotHoldUpRepair(t *testing.T) {
 	w := worldWithOrders(t, 3)
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		r.SettledVersion = 0
+		if member(s, 4) != nil {
+			r.Removed, r.HealthyReplicas = []uint64{member(s, 3).GetReplica()}, 3
+		}
+	}
 	w.leader.(*leader).change(func(e *edit) {
 		for _, s := range w.view().Shards() {
 			leave(e.shard(s.Id), 1)
 		}
 	})
 	w.nodes[2].stop()
-	w.tamper = func(s *api.Shard, r *wire.Report) {
-		if old := member(s, 3); old != nil && member(s, 4) != nil {
-			r.Removed, r.HealthyReplicas = []uint64{old.Replica}, 3
-		} else if old == nil {
-			r.HealthyReplicas = 3
-		}
-	}
 	w.join("n3")
 	w.until("every shard is repaired", func() bool { return w.view().Node(3) == nil })
 }

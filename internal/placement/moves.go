@@ -56,19 +56,14 @@ func (p *Plan) Changes() []Change {
 // repair adds a replica that is missing, or moves one off an emptying node. If
 // the best node for it is busy it waits, rather than copy the shard twice.
 func (p *Plan) repair(s *shard) (Change, bool) {
-	if s.sender == nil {
-		return Change{}, false
-	}
 	var from *node
-	if len(s.staying) >= Replicas {
-		for _, n := range s.staying {
-			if n.Emptying && (from == nil || !n.Up) {
-				from = n
-			}
+	for _, n := range s.staying {
+		if n.Emptying && (from == nil || !n.Up) {
+			from = n
 		}
-		if from == nil || s.joining {
-			return Change{}, false
-		}
+	}
+	if s.sender == nil || len(s.staying) >= Replicas && (from == nil || s.joining) {
+		return Change{}, false
 	}
 	to := p.target(s, from)
 	if to == nil || !p.hasRoom(s, to, repairsPerNode) {

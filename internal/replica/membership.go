@@ -144,6 +144,8 @@ func (t *term) canSpare(m *api.Member, plan *api.Shard) bool {
 			left++
 			if t.caughtUp(v.Replica) {
 				healthy++
+			} else if t.caughtUp(m.Replica) && memberOf(plan.Members, v.Replica).GetLeaving() {
+				return false // Of two that are leaving, the sick one goes first.
 			}
 		}
 	}

@@ -68,6 +68,8 @@ func (b *Bar) options() []progressbar.Option {
 		progressbar.OptionSetDescription(b.label),
 		progressbar.OptionSetWidth(24),
 		progressbar.OptionShowCount(),
+		// The first drawing comes before any work is counted, or its rate would be absurd.
+		progressbar.OptionSetRenderBlankState(true),
 		progressbar.OptionSetSpinnerChangeInterval(0),
 	}
 	if b.unit == Bytes {
@@ -85,7 +87,7 @@ func (b *Bar) options() []progressbar.Option {
 type lines struct{ out io.Writer }
 
 func (l lines) Write(drawing []byte) (int, error) {
-	if text := bytes.TrimSpace(drawing); len(text) > 0 {
+	if text := bytes.TrimRight(bytes.TrimLeft(drawing, "\r"), " \r"); len(text) > 0 {
 		fmt.Fprintf(l.out, "%s\n", text)
 	}
 	return len(drawing), nil

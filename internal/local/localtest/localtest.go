@@ -36,6 +36,9 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// Build is Binary for a TestMain, which has no test to fail.
+func Build() (string, error) { return build() }
+
 // Start starts a cluster that ends with the test: three nodes in a temporary
 // folder, unless cfg says otherwise. A node that panics or has a data race
 // fails the test, and a test that fails shows the end of each node's log.

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+func TestShop(t *testing.T) {
+	db, err := client.Dial(t.Context(), client.Config{Addresses: localtest.Start(t, local.Config{Nodes: 1}).Addresses()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	for range 2 {
+		if err := createSchema(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
+	}
+	server := httptest.NewServer(shop{db}.handler())
+	defer server.Close()
+	visitor := server.Client()
+	visitor.Jar, _ = cookiejar.New(nil)
+
+	visit := func(method, path string, wantStatus int, want string) string {
+		t.Helper()
+		req, _ := http.NewRequestWithContext(t.Context(), method, server.URL+path, nil)
+		reply, err := visitor.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reply.Body.Close()
+		body, _ := io.ReadAll(reply.Body)
+		if reply.StatusCode != wantStatus || !strings.Contains(string(body), want) {
+			t.Fatalf("%s %s: got %d %s, want %d with %s", method, path, reply.StatusCode, body, wantStatus, want)
+		}
+		return string(body)
+	}
+	visit("POST", "/signup?email=ada@example.com&name=Ada", http.StatusOK, "Ada")
+	visit("POST", "/signup?email=ADA@example.com", http.StatusConflict, "taken")
+	visit("POST", "/login?email=Ada@example.com", http.StatusOK, `"name":"Ada"`)
+	visit("POST", "/login?email=grace@example.com", http.StatusNotFound, "")
+	id := strings.Split(visit("POST", "/merchants/4/orders?total=1990", http.StatusOK, "open"), `"`)[3]
+	visit("GET", "/merchants/4/orders", http.StatusOK, id)
+	visit("POST", "/orders/"+id+"/close", http.StatusOK, "closed")
+	visit("GET", "/merchants/4/orders", http.StatusOK, `"orders":[]`)
+}

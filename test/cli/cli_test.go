@@ -1,0 +1,175 @@
+// Package cli_test uses the command line as a person would, against real nodes.
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// shell runs commands in a folder of its own.
+type shell struct {
+	*testing.T
+	dir, addresses string
+}
+
+func newShell(t *testing.T, cluster *local.Cluster) shell {
+	return shell{t, t.TempDir(), strings.Join(cluster.Addresses(), ",")}
+}
+
+// command splits its line at spaces. It is patient, because the machine may be slow.
+func (s shell) command(line string) *exec.Cmd {
+	cmd := exec.CommandContext(s.Context(), localtest.Binary(s), append(strings.Fields(line), "--timeout", "30s")...)
+	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), "LEDGERLINE_ADDR="+s.addresses, "GORACE=atexit_sleep_ms=0")
+	return cmd
+}
+
+// ok and fails run a command whose output must match a pattern, and return the pattern's last group.
+func (s shell) ok(line, want string) string    { s.Helper(); return s.run(line, want, true) }
+func (s shell) fails(line, want string) string { s.Helper(); return s.run(line, want, false) }
+
+func (s shell) run(line, want string, succeeds bool) string {
+	s.Helper()
+	out, err := s.command(line).CombinedOutput()
+	match := regexp.MustCompile("(?s)" + want).FindSubmatch(out)
+	if (err == nil) != succeeds || match == nil {
+		s.Fatalf("ledgerline %s: %v\n%s\nwant: %s", line, err, out, want)
+	}
+	return string(match[len(match)-1])
+}
+
+func TestCommands(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{})
+	for name, story := range map[string]func(shell){"records": records, "indexes": indexes, "unique": unique, "transfer": transfer} {
+		t.Run(name, func(t *testing.T) { story(newShell(t, cluster)) })
+	}
+	s := newShell(t, cluster)
+	s.ok("status", `3 of 3 nodes are up.*n1 +up`)
+	s.ok("status --json", `^\{"cluster":"[0-9a-f]{16}","catalog_up":true`)
+	s.fails("give-up n3", `nothing was done.*MAY BE LOST.*--accept-data-loss`)
+	s.fails("table lits", `unknown command`)
+}
+
+func records(s shell) {
+	s.ok("table create notes --shards 2", `key id and 2 shards`)
+	s.ok("table list", `notes +id +2 `)
+	version := s.ok(`put notes id=1 title=hello zip="007" price=19.90`, `version (\d+)`)
+	s.ok("get notes id=1 --json", `^\{"record":\{"id":1,"title":"hello","zip":"007","price":19.90\},"version":`+version+`\}\n$`)
+	s.fails(`put notes {"id":1} --if-absent`, `condition_failed`)
+	s.ok("update notes id=1 --set title=bye --remove zip --if-version "+version, `title +bye\nprice +19.90\nCommitted`)
+	s.fails("put notes title=keyless", `invalid: .*"id"`)
+	s.fails("get notes 1", `neither NAME=VALUE nor`)
+
+	once := s.ok("put notes id=2 --if-absent --request-id mine", `version \d+`)
+	s.ok("put notes id=2 --if-absent --request-id mine", once)
+	cursor := s.ok("scan notes --limit 1", `1 row; for more, add --cursor (\S+)\)`)
+	s.ok("scan notes --cursor "+cursor, `\(1 row\)`)
+	s.ok("delete notes id=1", `Committed`)
+	s.fails("get notes id=1", `not_found`)
+	s.fails("table drop notes", `add --yes`)
+	s.ok("table drop notes --yes", `Dropped`)
+	s.fails("get notes id=2", `no table "notes"`)
+}
+
+func indexes(s shell) {
+	s.ok("table create orders --shards 2", ``)
+	s.ok("put orders id=1 shop=4 at=10 total=5 status=open", ``)
+	s.ok("put orders id=2 shop=4 at=20 total=6 status=closed", ``)
+	s.ok("index create orders open --partition shop --sort at --where status=open --include total --shards 4", `orders/open is ready`)
+	token := s.ok("put orders id=3 shop=4 at=30 total=7 status=open note=rush", `token (\S+)`)
+	query := "query orders open shop=4 --token " + token
+	s.ok(query+" --desc --json", `"id":3.*"id":1.*"lag_ms":`)
+	s.ok(query+" --after at=10 --full", `rush\n\(1 row,`)
+	s.ok(query+" --filter total<=5", `\(1 row,`)
+	s.fails("query orders open at=10", `invalid`)
+	s.ok("index spread orders open shop=4 --width 3", `spread over at least 3`)
+	s.ok("index list orders", `orders +open +shop +at +4 +ready`)
+	s.ok("index show orders open", `where +status=open`)
+	s.ok("index drop orders open", `Dropped`)
+	s.fails(query, `no index "open"`)
+}
+
+func unique(s shell) {
+	s.ok("table create accounts --shards 2", ``)
+	s.ok("put accounts id=1 email=a@example.com", ``)
+	s.ok("put accounts id=2 email=a@example.com", ``)
+	create := "index create accounts by_email --partition email --unique --shards 2"
+	s.fails(create, `\{"email":"a@example.com"\} +\{"id":[12]\}, \{"id":[12]\}.*failed`)
+	s.ok("delete accounts id=2", ``)
+	s.ok(create, `is ready`)
+	s.fails("put accounts id=3 email=a@example.com", `duplicate`)
+	s.ok("query accounts by_email email=a@example.com", `1 +a@example.com`)
+}
+
+func transfer(s shell) {
+	const people = 10_000
+	var good []string
+	for id := range people {
+		good = append(good, fmt.Sprintf(`{"id":%d,"email":"%d@example.com"}`, id, id))
+	}
+	input := strings.Join(good, "\n") + "\nnonsense\n" + `{"id":-1,"email":"0@example.com"}`
+	if err := os.WriteFile(filepath.Join(s.dir, "in.jsonl"), []byte(input), 0o600); err != nil {
+		s.Fatal(err)
+	}
+	s.ok("table create people --shards 3", ``)
+	s.ok("index create people by_email --partition email --unique --shards 2", ``)
+
+	// The first run is killed as soon as it has a place to resume from, unless it is done by then.
+	first, ended := s.command("import people in.jsonl"), make(chan error, 1)
+	if err := first.Start(); err != nil {
+		s.Fatal(err)
+	}
+	go func() { ended <- first.Wait() }()
+	resumable := func() bool { _, err := os.Stat(filepath.Join(s.dir, "in.jsonl.resume")); return err == nil }
+	for !resumable() && len(ended) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	first.Process.Kill()
+	<-ended
+	want := `line 10001: invalid.*line 10002: duplicate.*Imported 10,000 records.*2 of the lines were refused`
+	if resumable() {
+		want = `Resuming after line.*` + want
+	}
+	s.fails("import people in.jsonl", want)
+	if resumable() {
+		s.Error("a finished import left its bookmark")
+	}
+
+	s.ok("export people out.jsonl", `Exported 10,000 records`)
+	out, _ := os.ReadFile(filepath.Join(s.dir, "out.jsonl"))
+	if !slices.Equal(slices.Sorted(strings.FieldsSeq(string(out))), slices.Sorted(slices.Values(good))) {
+		s.Error("the export differs from what was imported")
+	}
+}
+
+func TestDrain(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 4})
+	s := newShell(t, cluster)
+	s.ok("table create notes --shards 4", ``)
+	s.ok("put notes id=1", ``)
+	s.ok("drain n1", `n1 has no replicas`)
+	cluster.Kill(0)
+	s.ok("get notes id=1", `version`)
+}
+
+func TestDemo(t *testing.T) {
+	demo := exec.CommandContext(t.Context(), localtest.Binary(t), "demo", "--exit", "--port", "0", "--orders", "2000")
+	scratch := t.TempDir()
+	demo.Env = append(os.Environ(), "TMPDIR="+scratch)
+	out, err := demo.CombinedOutput()
+	if err != nil || !regexp.MustCompile(`(?s)duplicate: .*none failed.*curl http`).Match(out) {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	if left, _ := os.ReadDir(scratch); len(left) > 0 {
+		t.Errorf("it left %s behind", left[0].Name())
+	}
+}

@@ -1,0 +1,113 @@
+package chart
+
+import (
+	"fmt"
+	"image/color"
+	"io"
+	"slices"
+	"strconv"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg"
+
+	"github.com/ledgerline/ledgerline/internal/bench/report"
+)
+
+// Longer waits are drawn at the top edge.
+const ceiling = 1000
+
+var colors = []color.Color{
+	color.RGBA{0, 114, 178, 255}, color.RGBA{0, 158, 115, 255}, color.RGBA{213, 94, 0, 255}, color.RGBA{204, 121, 167, 255},
+}
+
+// Draw prints the rows of a file as a Markdown table, and plots them.
+func Draw(table io.Writer, rows, picture string) error {
+	points, err := read(rows)
+	if err != nil {
+		return err
+	}
+	printTable(table, points)
+
+	p := plot.New()
+	p.Title.Text = "The slower of login and list: median, best and worst run"
+	p.X.Label.Text, p.Y.Label.Text = "operations per second, offered", "p99, ms"
+	p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, ticks(2000, 5000, 10_000, 20_000, 50_000, 100_000, 200_000)
+	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, ticks(0.3, 1, 3, 10, 30, 100, 300, ceiling)
+	p.Legend.Top, p.Legend.Left = true, true
+	grid, limit := plotter.NewGrid(), plotter.NewFunction(func(float64) float64 { return report.LookupLimit })
+	grid.Vertical.Color, grid.Horizontal.Color, limit.Dashes = color.Gray{225}, color.Gray{225}, plotutil.Dashes(1)
+	p.Add(grid, limit)
+	var systems []string
+	for _, point := range points {
+		if !slices.Contains(systems, point.system) {
+			if err := addSystem(p, points, point.system, len(systems)); err != nil {
+				return err
+			}
+			systems = append(systems, point.system)
+		}
+	}
+	p.Legend.Add("the limit", limit)
+	p.Y.Min, p.Y.Max, p.X.Min, p.X.Max = 0.3, ceiling, 0.9*p.X.Min, 1.1*p.X.Max
+	return p.Save(22*vg.Centimeter, 13*vg.Centimeter, picture)
+}
+
+func addSystem(p *plot.Plot, points []point, name string, nth int) error {
+	var data struct {
+		plotter.XYs
+		plotter.YErrors
+	}
+	for _, point := range points {
+		if point.system == name {
+			low, median, high := point.spread(login, list)
+			low, median, high = min(low, ceiling), min(median, ceiling), min(high, ceiling)
+			data.XYs = append(data.XYs, plotter.XY{X: point.rate, Y: median})
+			data.YErrors = append(data.YErrors, struct{ Low, High float64 }{median - low, high - median})
+		}
+	}
+	line, marks, err := plotter.NewLinePoints(data)
+	if err != nil {
+		return err
+	}
+	bars, err := plotter.NewYErrorBars(data)
+	if err != nil {
+		return err
+	}
+	c := colors[nth%len(colors)]
+	line.Color, marks.Color, bars.Color, line.Width, marks.Shape = c, c, c, 1.5, plotutil.Shape(nth)
+	p.Add(line, marks, bars)
+	p.Legend.Add(name, line, marks)
+	return nil
+}
+
+func ticks(values ...float64) (ticks plot.ConstantTicks) {
+	for _, v := range values {
+		ticks = append(ticks, plot.Tick{Value: v, Label: strconv.FormatFloat(v, 'f', -1, 64)})
+	}
+	return ticks
+}
+
+func printTable(out io.Writer, points []point) {
+	fmt.Fprintln(out, "| System | Offered, ops/s | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |")
+	fmt.Fprintln(out, "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|")
+	for _, p := range points {
+		fmt.Fprintf(out, "| %s | %.0f | %.0f of %d |", p.system, p.rate, p.sum(holds), len(p.runs))
+		for _, columns := range [][]int{{lookupP50}, {login, list}, {tokenList}, {create, closeOrder, update}, {signup, changeEmail}} {
+			_, median, worst := p.spread(columns...)
+			fmt.Fprintf(out, " %s (%s) |", wait(median), wait(worst))
+		}
+		_, cpu, _ := p.spread(serverCPU)
+		fmt.Fprintf(out, " %.0f | %.0f |\n", cpu, p.sum(wrong))
+	}
+}
+
+func wait(ms float64) string {
+	switch {
+	case ms >= float64(report.Failed.Milliseconds()):
+		return "errors"
+	case ms >= 10:
+		return fmt.Sprintf("%.0f", ms)
+	}
+	return fmt.Sprintf("%.2g", ms)
+}

@@ -1,0 +1,122 @@
+// Peers runs Ledgerline's benchmark on other databases: the same data, schedule
+// and checks. It is a module of its own, to keep their drivers out of Ledgerline.
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/bench/peers/cassandra"
+	"github.com/ledgerline/ledgerline/bench/peers/chart"
+	"github.com/ledgerline/ledgerline/bench/peers/postgres"
+	"github.com/ledgerline/ledgerline/bench/peers/process"
+	"github.com/ledgerline/ledgerline/internal/bench"
+	"github.com/ledgerline/ledgerline/internal/bench/traffic"
+	"github.com/ledgerline/ledgerline/internal/bench/usage"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := &cobra.Command{Use: "peers", SilenceUsage: true}
+	root.AddCommand(postgresCommand(), cassandraCommand(), &cobra.Command{
+		Use:   "rows SYSTEM SWEEP.json",
+		Short: "Print the results of a sweep as lines of CSV",
+		Args:  cobra.ExactArgs(2),
+		RunE:  func(_ *cobra.Command, args []string) error { return chart.PrintRows(os.Stdout, args[0], args[1]) },
+	}, &cobra.Command{
+		Use:   "plot ROWS.csv PLOT.svg",
+		Short: "Plot p99 against load, and print the table",
+		Args:  cobra.ExactArgs(2),
+		RunE:  func(_ *cobra.Command, args []string) error { return chart.Draw(os.Stdout, args[0], args[1]) },
+	})
+	if root.ExecuteContext(ctx) != nil {
+		os.Exit(1)
+	}
+}
+
+func postgresCommand() *cobra.Command {
+	var cfg postgres.Config
+	cmd := sweepCommand("postgres", "a primary and two synchronous standbys", 0,
+		func(ctx context.Context, g *process.Group, timeout time.Duration) (traffic.Store, error) {
+			return postgres.Start(ctx, g, cfg, timeout)
+		})
+	cmd.Flags().IntVar(&cfg.Readers, "readers", 32, "connections for lookups")
+	cmd.Flags().IntVar(&cfg.Writers, "writers", 192, "connections for writes")
+	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 200, "microseconds that a commit waits for others to share its sync")
+	cmd.Flags().IntVar(&cfg.Segments, "wal-segments", 192, "WAL segments to make ahead, of 16 MiB each")
+	return cmd
+}
+
+func cassandraCommand() *cobra.Command {
+	var cfg cassandra.Config
+	cmd := sweepCommand("cassandra", "a materialized view and lightweight transactions", 15*time.Second,
+		func(ctx context.Context, g *process.Group, timeout time.Duration) (traffic.Store, error) {
+			return cassandra.Start(ctx, g, cfg, timeout)
+		})
+	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start")
+	cmd.Flags().StringVar(&cfg.Heap, "heap", "8G", "each node's heap")
+	return cmd
+}
+
+type starter func(ctx context.Context, g *process.Group, timeout time.Duration) (traffic.Store, error)
+
+func sweepCommand(name, what string, practice time.Duration, start starter) *cobra.Command {
+	options := bench.Defaults()
+	cmd := &cobra.Command{
+		Use:   name,
+		Short: fmt.Sprintf("Install and start %s with %s, load it, and run the mix at each of --rates", name, what),
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return sweep(cmd.Context(), options, practice, start)
+		},
+	}
+	options.Rates = []float64{2000}
+	options.Bind(cmd.Flags())
+	cmd.Flags().DurationVar(&practice, "practice", practice, "unmeasured load at the middle rate before the first run, for a JIT compiler")
+	return cmd
+}
+
+// sweep reports wrong answers but does not fail on them: peers promise less.
+func sweep(ctx context.Context, options bench.Options, practice time.Duration, start starter) error {
+	runner, err := bench.NewRunner(options, os.Stderr)
+	if err != nil {
+		return err
+	}
+	group, err := process.NewGroup()
+	if err != nil {
+		return err
+	}
+	defer group.Stop()
+	store, err := start(ctx, group, options.Timeout)
+	if err != nil {
+		return err
+	}
+	runner.Meter = &usage.Processes{PIDs: group.PIDs, Children: true, Dir: group.Dir}
+	if err := runner.Prepare(ctx, store); err != nil {
+		return err
+	}
+	if s, ok := store.(interface{ Settle(context.Context) error }); ok {
+		err = s.Settle(ctx)
+	}
+	if err == nil && practice > 0 {
+		trial := *runner
+		trial.Rate, trial.Duration, trial.Warmup = options.Rates[len(options.Rates)/2], practice, 0
+		_, err = trial.Steady(ctx)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	result, err := runner.Sweep(ctx)
+	if err != nil {
+		return err
+	}
+	return runner.Finish(ctx, result, os.Stdout)
+}

@@ -1,0 +1,22 @@
+#!/bin/bash
+# Runs one system once at a series of rates, and prints its lines for results/peers.csv.
+# Further arguments are flags, such as --duration, and RATES replaces the rates.
+# The peers need Debian and root.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+system=${1:-}
+go build -o bin/ledgerline ./cmd/ledgerline
+go build -C bench/peers -o ../../bin/peers .
+
+case $system in
+ledgerline) run=(bin/ledgerline bench sweep) rates=4000,12000,40000,70000,100000,140000 ;;
+postgres) run=(bin/peers postgres) rates=4000,12000,30000,50000,70000,90000 ;;
+cassandra-3) run=(bin/peers cassandra --nodes 3) rates=4000,8000,12000,16000,20000 ;;
+cassandra-6) run=(bin/peers cassandra --nodes 6) rates=2000,4000,8000,12000 ;;
+*) echo "usage: $0 ledgerline|postgres|cassandra-3|cassandra-6 [FLAGS]" >&2 && exit 2 ;;
+esac
+
+json=$(mktemp)
+trap 'rm -f "$json"' EXIT
+"${run[@]}" --rates "${RATES:-$rates}" --json "$json" "${@:2}" >&2
+bin/peers rows "$system" "$json"

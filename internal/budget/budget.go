@@ -4,7 +4,9 @@ package budget
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -13,12 +15,11 @@ import (
 const MinMemory = 64 << 20
 
 const (
-	gcPercent  = 50
-	maxBallast = 1 << 30
+	growthPercent = 50
+	maxHeadroom   = 512 << 20
+	// minLive is the least that the runtime takes the live heap to be.
+	minLive = 4 << 20
 )
-
-// ballast is never touched, so it takes no memory, but the collector counts it.
-var ballast []byte
 
 // DefaultMemory is half of what the machine, or the container, has. The rest is
 // left to the page cache.
@@ -48,6 +49,13 @@ func PaceCollector(memory int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	ballast = make([]byte, min(memory/4, maxBallast))
-	debug.SetGCPercent(gcPercent)
+	pace(min(memory/8, maxHeadroom))
+}
+
+// pace sets the goal of the next collection, and runs again after it.
+func pace(headroom int64) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(growthPercent + int(100*headroom/max(int64(live[0].Value.Uint64()), minLive)))
+	runtime.AddCleanup(new(*byte), pace, headroom)
 }

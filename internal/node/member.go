@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -121,8 +122,9 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	<-ctx.Done()
 	n.server.Withdraw()
 	if errors.Is(context.Cause(ctx), context.Canceled) {
-		n.Log.Info("handing over")
+		began := time.Now()
 		within(stopTimeout, h.HandOver)
+		n.Log.Info("handed over, and stopping", "took", time.Since(began).Round(time.Millisecond))
 	}
 	within(stopTimeout, n.server.Stop)
 	stopHost()

@@ -48,13 +48,18 @@ func (t *Transport) serve(l link) error {
 }
 
 func (t *Transport) accepts(hello *wire.Hello) bool {
-	if t.host.Load() == nil {
+	if hello.Store != t.Identity().Node.Store {
+		return false
+	}
+	// A node that is about to serve would rather keep its caller waiting than pass for dead.
+	select {
+	case <-t.ready:
+	case <-time.After(patience / 2):
 		return false
 	}
 	self, from := t.Identity(), hello.From.GetNode()
-	listed := t.attached().View().Node(from.GetId())
-	return hello.From.GetCluster() == self.Cluster &&
-		hello.Node == self.Node.Id && hello.Store == self.Node.Store &&
+	listed := t.host.View().Node(from.GetId())
+	return hello.From.GetCluster() == self.Cluster && hello.Node == self.Node.Id &&
 		from.GetId() != 0 && (listed == nil || listed.Store == from.Store)
 }
 
@@ -65,5 +70,5 @@ func (p *peer) deliver(connection uint64, frame []byte) error {
 		return errSuperseded
 	}
 	p.incoming.newest = connection
-	return p.t.attached().Receive(p.id, frame)
+	return p.t.host.Receive(p.id, frame)
 }

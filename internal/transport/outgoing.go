@@ -39,7 +39,7 @@ func (p *peer) runSender() {
 				p.t.log.Info("no connection to a peer", "peer", p.id, "reason", err)
 			}
 			p.outbox.Discard()
-			p.t.attached().Disconnected(p.id)
+			p.t.host.Disconnected(p.id)
 			p.pause(backoff)
 			backoff = min(2*backoff, maxBackoff)
 			if p.awaitFrames() {
@@ -130,7 +130,7 @@ func (p *peer) greet(l link, node *api.Node) error {
 	case found.GetStore() != node.Store:
 		// The newcomer may still be blank, and unable to join until the catalog's
 		// replicas stop waiting for the store that it replaces.
-		p.t.attached().GiveUp(p.id)
+		p.t.host.GiveUp(p.id)
 		return fmt.Errorf("%q has come back with another store", node.Name)
 	case !welcome.Accepted:
 		return errors.New("it takes no frames yet")

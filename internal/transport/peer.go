@@ -51,7 +51,7 @@ func (p *peer) send(frame []byte) {
 	}
 }
 
-func (p *peer) listed() *api.Node { return p.t.attached().View().Node(p.id) }
+func (p *peer) listed() *api.Node { return p.t.host.View().Node(p.id) }
 
 func (p *peer) learn(node *api.Node) {
 	p.learned.Store(&sighting{node: node, listed: p.listed().GetAddress()})

@@ -38,7 +38,9 @@ type Transport struct {
 	dialer *Dialer
 	log    *slog.Logger
 	self   atomic.Pointer[wire.Identity]
-	host   atomic.Pointer[Host]
+	// host is set once, before ready is closed.
+	host  Host
+	ready chan struct{}
 	// accepted numbers the incoming connections.
 	accepted atomic.Uint64
 	peers    sync.Map // node id to *peer
@@ -52,7 +54,7 @@ type Transport struct {
 // New returns a transport that tells callers who it is, but takes no frames
 // until it has a host.
 func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) *Transport {
-	t := &Transport{dialer: dialer, log: log}
+	t := &Transport{dialer: dialer, log: log, ready: make(chan struct{})}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.self.Store(self)
 	return t
@@ -64,8 +66,11 @@ func (t *Transport) Identity() *wire.Identity { return t.self.Load() }
 // SetIdentity is for a blank node that has found its cluster.
 func (t *Transport) SetIdentity(self *wire.Identity) { t.self.Store(self) }
 
-// Attach starts the flow of frames. Those sent earlier are lost.
-func (t *Transport) Attach(h Host) { t.host.Store(&h) }
+// Attach starts the flow of frames. It must precede Send, Learn and Locate.
+func (t *Transport) Attach(h Host) {
+	t.host = h
+	close(t.ready)
+}
 
 // Close hangs up on every peer.
 func (t *Transport) Close() {
@@ -76,24 +81,14 @@ func (t *Transport) Close() {
 }
 
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
-func (t *Transport) Send(to uint32, frame []byte) {
-	if t.host.Load() != nil {
-		t.peer(to).send(frame)
-	}
-}
+func (t *Transport) Send(to uint32, frame []byte) { t.peer(to).send(frame) }
 
 // Learn notes where a node of this cluster has said that it is, for the catalog
 // may not know of it yet, or may list where it used to be.
-func (t *Transport) Learn(node *api.Node) {
-	if t.host.Load() != nil {
-		t.peer(node.Id).learn(node)
-	}
-}
+func (t *Transport) Learn(node *api.Node) { t.peer(node.Id).learn(node) }
 
 // Locate returns a node with the best address known for it, or nil.
 func (t *Transport) Locate(node uint32) *api.Node { return t.peer(node).locate() }
-
-func (t *Transport) attached() Host { return *t.host.Load() }
 
 func (t *Transport) peer(id uint32) *peer {
 	p, ok := t.peers.Load(id)

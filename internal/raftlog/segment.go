@@ -22,7 +22,9 @@ const (
 	maxPadding = 1 << 20
 )
 
-var zeros [maxPadding + pageBytes]byte
+// Padding goes in pieces of this size. After one large write, Linux would cache
+// it as one large page, and charge the process for all of it at every sync.
+var zeros [16 << 10]byte
 
 // A segment is one file of the log. Anyone may read it; the syncer writes.
 type segment struct {
@@ -34,18 +36,18 @@ type segment struct {
 // write makes a frame durable, and returns its buffer for reuse.
 func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) {
 	sealFrame(frame, g.salt)
-	end := offset + len(frame)
 	// Filling the last page spares the kernel from reading its stale bytes in.
-	padded := end
-	if end > g.size {
-		padded = max(end, min(end+min(end, maxPadding), segmentBytes))
+	frame = append(frame, zeros[:-(offset+len(frame))&(pageBytes-1)]...)
+	_, err := g.file.WriteAt(frame, int64(offset))
+	if end := offset + len(frame); end > g.size {
+		padded := min(end+min(end, maxPadding), segmentBytes)
+		for g.size = end; g.size < padded && err == nil; g.size += len(zeros) {
+			_, err = g.file.WriteAt(zeros[:], int64(g.size))
+		}
 	}
-	padded = (padded + pageBytes - 1) / pageBytes * pageBytes
-	frame = append(frame, zeros[:padded-end]...)
-	if _, err := g.file.WriteAt(frame, int64(offset)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	g.size = max(g.size, padded)
 	return frame, g.file.SyncData()
 }
 

@@ -149,7 +149,7 @@ var settings = []struct {
 	adjust func(*pebble.Options)
 }{
 	{"chosen", func(*pebble.Options) {}},
-	{"memtable 4 MB", func(o *pebble.Options) { o.MemTableSize = 4 << 20 }},
+	{"memory 32 MB", func(o *pebble.Options) { o.CacheSize, o.MemTableSize, o.LBaseMaxBytes = 32<<20, 4<<20, 16<<20 }},
 	{"memtable 16 MB", func(o *pebble.Options) { o.MemTableSize = 16 << 20 }},
 	{"memtable 128 MB", func(o *pebble.Options) { o.MemTableSize = 128 << 20 }},
 	{"no compression", compression(sstable.NoCompression)},
@@ -158,9 +158,8 @@ var settings = []struct {
 	{"blocks 16 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 16 << 10 }},
 	{"no filters", func(o *pebble.Options) { o.Levels[0].FilterPolicy = pebble.NoFilterPolicy }},
 	{"L0 threshold 2", func(o *pebble.Options) { o.L0CompactionThreshold = 2 }},
-	{"L0 threshold 8", func(o *pebble.Options) { o.L0CompactionThreshold = 8 }},
-	{"row blocks", func(o *pebble.Options) { o.Experimental.EnableColumnarBlocks = func() bool { return false } }},
-	{"no read compactions", func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = -1 }},
+	{"L0 threshold 4", func(o *pebble.Options) { o.L0CompactionThreshold = 4 }},
+	{"columnar blocks", func(o *pebble.Options) { o.Experimental.EnableColumnarBlocks = func() bool { return true } }},
 	{"no tombstone compactions", func(o *pebble.Options) { o.Experimental.TombstoneDenseCompactionThreshold = -1 }},
 	{"separate values", func(o *pebble.Options) {
 		o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -195,7 +194,8 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportMetric(float64(cpuTime(b)-cpu)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(stats.WrittenBytes-written)/float64(b.N), "disk-B/op")
 			b.ReportMetric(float64(paging)*10/float64(b.N), "ns/page")
-			b.ReportMetric(float64(stats.DiskBytes>>20), "MB")
+			b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MB")
+			b.ReportMetric(float64(stats.MemoryBytes>>20), "memory-MB")
 			b.ReportMetric(float64(stats.WriteStalls), "stalls")
 			must(b, e.Close())
 		})

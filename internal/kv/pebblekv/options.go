@@ -53,6 +53,7 @@ func (e *Engine) options() *pebble.Options {
 			},
 		},
 	}
+	// Columnar blocks cost far more to write, and our values are opaque anyway.
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0] = pebble.LevelOptions{

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -13,7 +15,7 @@ import (
 
 const (
 	// maxHops bounds the replicas that one call visits in search of the leader.
-	maxHops, maxAuditHops = 4, 20
+	maxHops = 4
 	// maxWriteTries is enough to outlast the faults, so that few writes stay unknown.
 	maxWriteTries = 60
 )
@@ -76,20 +78,13 @@ func (c *client) call(shard uint32, req *wire.Request, done func(history.Call, *
 	var try func(node uint32, hops int)
 	try = func(node uint32, hops int) {
 		call := history.Call{Client: c.name, Sent: c.now, Audit: c.audit}
-		if node == 0 {
-			node = c.anyMember(shard)
-		}
 		c.send(node, shard, req, func(reply *wire.Reply, err error) {
 			call.Done = c.now
 			delete(c.leaders, shard)
 			switch refusal := asRefusal(err); refusal.GetCode() {
 			case api.Error_NOT_LEADER, api.Error_SHARD_GONE:
-				if c.audit && hops < maxAuditHops { // Leaders may still be on their way home.
-					c.after(pollInterval, func() { try(refusal.Leader, hops+1) })
-					return
-				}
 				if hops < maxHops {
-					try(refusal.Leader, hops+1)
+					try(cmp.Or(refusal.Leader, c.memberAfter(shard, node)), hops+1)
 					return
 				}
 				err = api.Errorf(api.Error_UNAVAILABLE, "found no leader of shard %d", shard)
@@ -101,14 +96,20 @@ func (c *client) call(shard uint32, req *wire.Request, done func(history.Call, *
 			done(call, reply, err)
 		})
 	}
-	try(c.leaders[shard], 0)
+	try(cmp.Or(c.leaders[shard], c.memberAfter(shard, 0)), 0)
 }
 
-func (c *client) anyMember(shard uint32) uint32 {
-	if s := c.view.Shard(shard); s != nil {
-		return oneOf(c.schedule, s.Members...).Node
+// memberAfter goes round a shard's nodes, starting anywhere.
+func (c *client) memberAfter(shard, node uint32) uint32 {
+	members := c.view.Shard(shard).GetMembers()
+	if len(members) == 0 {
+		return node
 	}
-	return oneOf(c.schedule, c.view.Nodes()...).Id
+	at := slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == node })
+	if at < 0 {
+		at = c.rand.IntN(len(members))
+	}
+	return members[(at+1)%len(members)].Node
 }
 
 func asRefusal(err error) (refusal *api.Error) {
@@ -224,7 +225,8 @@ func (c *client) askCatalog(req *wire.CatalogRequest, done func(*wire.CatalogRep
 func (c *client) alter(req *api.AlterRequest, done func()) {
 	req.RequestId = c.rand.Uint64() | 1
 	c.altering++
-	c.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}}, func(_ *wire.CatalogReply, refusal *api.Error) {
+	c.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}}, func(reply *wire.CatalogReply, refusal *api.Error) {
+		c.altered = max(c.altered, reply.GetAlter().GetVersion())
 		c.note("%T: %s", req.Change, refusal.GetMessage())
 		if c.altering--; done != nil {
 			done()

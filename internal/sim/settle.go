@@ -28,6 +28,16 @@ func (w *world) settle(when string) bool {
 	return false
 }
 
+// rest waits until the catalog has not changed for as long as a healthy index may lag.
+func (w *world) rest() {
+	deadline := w.now + patience
+	for version := uint64(0); version != w.view.Version && w.settle("for good"); w.sleep(healthyLag) {
+		if version = w.view.Version; w.now > deadline {
+			w.fail("the catalog keeps changing")
+		}
+	}
+}
+
 // giveUpOnLost does what an operator would if a shard waits for a machine that is lost for good.
 func (w *world) giveUpOnLost(reports []*wire.Report) {
 	lost := w.suspect.disk.node
@@ -79,7 +89,7 @@ func (w *world) problem(reports []*wire.Report) string {
 			}
 		}
 	}
-	if w.altering > 0 {
+	if w.altering > 0 || w.view.Version < w.altered {
 		return "a change to the catalog gets no answer"
 	}
 	return ""
@@ -104,6 +114,8 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 	case len(w.processes()) > placement.Replicas && // Otherwise a replica may have nowhere to go.
 		slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Leaving }):
 		return "does not finish its move"
+	case w.truths[s.Id].leaders[leader.Term].node != s.PreferredLeader && w.processOf(s.PreferredLeader) != nil:
+		return "does not hand over to its preferred leader"
 	case leader.Index.GetIntents() > 0:
 		return fmt.Sprint("keeps ", leader.Index.Intents, " intents")
 	}

@@ -77,7 +77,9 @@ type world struct {
 	truths map[uint32]*truth // by shard
 
 	operator *client
+	// altering counts the changes to the catalog that are under way. The rest are in version altered.
 	altering int
+	altered  uint64
 	history  history.History
 
 	undos  []func()
@@ -141,7 +143,7 @@ func (w *world) play() {
 	w.heal()
 	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
 	if w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write") {
-		w.sleep(healthyLag)
+		w.rest()
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"os"
+	"regexp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ var (
 	first     = flag.Uint64("first", 1, "the first seed")
 	schedules = flag.Uint64("schedules", 60, "how many seeds to play")
 	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
+	only      = flag.String("only", "", "count only the failures that match this regular expression")
 	story     = flag.Bool("story", false, "play only the first seed, and tell what happens")
 	storyOf   = flag.Uint("shard", 0, "with -story, also tell this shard's messages")
 )
@@ -25,6 +27,7 @@ func TestSchedules(t *testing.T) {
 		return
 	}
 	var (
+		sought         = regexp.MustCompile(*only)
 		taken          atomic.Uint64
 		players        sync.WaitGroup
 		mu             sync.Mutex
@@ -35,7 +38,7 @@ func TestSchedules(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		total.Add(result.Stats)
-		if played++; result.Err != nil {
+		if played++; result.Err != nil && sought.MatchString(result.Err.Error()) {
 			failed++
 			t.Errorf("seed %d (replay it with -first %[1]d -story): %v", seed, result.Err)
 		}

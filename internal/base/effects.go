@@ -24,7 +24,10 @@ func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
 	if had {
 		width = b.widthOf(old, valueOf(before))
 		if !has || !bytes.Equal(before.Key, after.Key) {
-			c.Effects = append(c.Effects, b.effect(wire.Effect_DELETE, before, width))
+			leave := b.effect(wire.Effect_DELETE, before, width)
+			if c.Effects = append(c.Effects, leave); b.marked() {
+				w.leaves = append(w.leaves, leaving{leave, l.feedOf(b, leave.Shard)})
+			}
 		}
 	}
 	if !has {

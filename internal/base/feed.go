@@ -41,6 +41,7 @@ type feed struct {
 	pushed     int
 	checkpoint uint64
 	backlog    time.Duration
+	lease
 }
 
 // Follow lets a follower serve a token holder. It holds only committed changes,
@@ -89,6 +90,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 	if !reply.More && !reply.Trimmed {
 		f.subscriber, f.sent, f.pushed = req.From, reply.Through, 0
 		reply.Current = confirmed
+		reply.Lease = confirmed && fetch.WantsLease && l.grant(b, f, now)
 	}
 	req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: reply}})
 }
@@ -96,7 +98,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 func (l *leader) feedOf(b *build, to uint32) *feed {
 	f := l.feeds[to]
 	if f == nil {
-		f = &feed{build: b.Build}
+		f = &feed{build: b.Build, lease: lease{markUntil: l.electedAt + leaseWait}}
 		l.feeds[to] = f
 	}
 	return f

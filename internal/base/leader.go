@@ -16,7 +16,8 @@ const maxReplyBytes = 1 << 20
 
 type leader struct {
 	*machine
-	term shard.Term
+	term      shard.Term
+	electedAt time.Duration
 
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
@@ -37,7 +38,7 @@ type leader struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		machine: m, term: term,
+		machine: m, term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
 		widths: map[uint32]map[string]uint32{}, scanning: map[uint32]bool{},
 		ageAt: term.Now() + time.Minute,
@@ -103,7 +104,7 @@ func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
 func (l *leader) followCatalog() {
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
-	if l.defining || table.GetVersion() <= l.table.GetVersion() {
+	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) {
 		return
 	}
 	l.defining = true

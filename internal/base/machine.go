@@ -15,6 +15,7 @@
 //	write.go    a write, from latch to commit
 //	effects.go  what a write does to each index
 //	feed.go     shipping changes to index shards
+//	lease.go    leave marks, and the leases that rest on them
 //	scan.go     backfilling a new index
 package base
 

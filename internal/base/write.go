@@ -32,6 +32,20 @@ type write struct {
 	claims []*wire.Effect
 	// The effects for which an intent may have been placed.
 	intended []*wire.Effect
+	// The effects that need a leave mark, and the index shards that got none.
+	leaves   []leaving
+	unmarked []*feed
+}
+
+type leaving struct {
+	effect *wire.Effect
+	feed   *feed
+}
+
+func (w *write) intend(e *wire.Effect) {
+	if !slices.Contains(w.intended, e) {
+		w.intended = append(w.intended, e)
+	}
 }
 
 func (l *leader) write(req *shard.Request, op *api.WriteRequest) {
@@ -77,7 +91,7 @@ func (l *leader) begin(w *write) bool {
 		return false
 	}
 	w.commit = &wire.Commit{Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version}
-	w.claims, w.intended = nil, nil
+	w.claims, w.leaves, w.intended, w.unmarked = nil, nil, nil, nil
 	refusal := l.evaluate(w)
 	if refusal != nil && !w.mustLog() {
 		l.term.Confirm(func() { w.req.Fail(refusal) })
@@ -137,17 +151,32 @@ func (l *leader) evaluate(w *write) *api.Error {
 	return nil
 }
 
+// placeIntents places the claims one by one, then all the marks at once.
 func (l *leader) placeIntents(w *write) {
-	if w.req.Answered() {
+	switch {
+	case w.req.Answered():
 		l.abort(w, api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed"))
-		return
-	}
-	if len(w.claims) == 0 {
+	case len(w.claims) > 0:
+		l.claim(w)
+	case len(w.leaves) > 0:
+		leaves, left := w.leaves, len(w.leaves)
+		w.leaves = nil
+		for _, leave := range leaves {
+			l.mark(w, leave.effect, leave.feed, func() {
+				if left--; left == 0 {
+					l.placeIntents(w)
+				}
+			})
+		}
+	default:
 		l.decide(w)
-		return
 	}
+}
+
+func (l *leader) claim(w *write) {
 	claim := w.claims[0]
-	w.claims, w.intended = w.claims[1:], append(w.intended, claim)
+	w.claims = w.claims[1:]
+	w.intend(claim)
 	failpoint.Hit("claim-sending")
 	l.term.Call(claim.Shard, intentFor(claim, w), min(w.req.Deadline-l.term.Now(), claimTimeout), func(reply *wire.Reply) {
 		switch err := reply.Error; err.GetCode() {
@@ -205,6 +234,9 @@ func (l *leader) decide(w *write) {
 
 func (l *leader) decided(w *write, result any) {
 	c, tookEffect := result.(*wire.Commit)
+	for _, f := range w.unmarked {
+		f.unmarked--
+	}
 	if len(w.intended) > 0 {
 		failpoint.Hit("commit-applied")
 	}

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -27,7 +26,10 @@ type indexer struct {
 	*leader
 	feeds []*source
 	intake
-	refreshedAt, refreshAt, saveAt time.Duration
+	startedAt, refreshedAt, refreshAt, saveAt time.Duration
+	// all is oldest's answer, unless something has been proved since.
+	all    currency
+	proved bool
 }
 
 // source is what the leader knows of one base shard.
@@ -48,8 +50,7 @@ type source struct {
 
 	fetching, fetchingForToken bool
 	pausedUntil                time.Duration
-	// currentAt is when a fetch was sent whose confirmed answer has been reached; -1 before the first.
-	currentAt time.Duration
+	currency
 
 	waiters  []waiter  // by LSN
 	catchUps []catchUp // by time
@@ -82,16 +83,11 @@ func (w *wait) arrive() {
 	}
 }
 
-// stamp is what a confirmed answer proves, once it has been reached.
-type stamp struct {
-	sentAt time.Duration
-}
-
 func newIndexer(l *leader) *indexer {
-	x := &indexer{leader: l}
+	x := &indexer{leader: l, startedAt: l.term.Now(), all: unproved}
 	for i, r := range l.table.Ranges {
 		at := l.state.Checkpoints[i]
-		x.feeds = append(x.feeds, &source{position: i, shard: r.Shard, proposed: at, received: at, reached: at, currentAt: -1})
+		x.feeds = append(x.feeds, &source{position: i, shard: r.Shard, proposed: at, received: at, reached: at, currency: unproved})
 	}
 	return x
 }
@@ -158,9 +154,9 @@ func (x *indexer) fetch(s *source) {
 func (x *indexer) call(s *source, needed uint64, returned func()) {
 	fetch := &wire.Fetch{
 		Build: x.index.Build, Checkpoint: x.state.Checkpoints[s.position], Received: s.received, InStep: s.inStep,
-		Needed: needed, BacklogMs: uint32(x.backlog.Milliseconds()), Spreads: x.state.Spreads,
+		Needed: needed, WantsLease: x.wantsLease(s), BacklogMs: uint32(x.backlog.Milliseconds()), Spreads: x.state.Spreads,
 	}
-	sent := &stamp{sentAt: x.term.Now()}
+	sent := &stamp{sentAt: x.term.Now(), sentWall: x.term.Wall()}
 	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		returned()
 		feed := reply.GetFeed()
@@ -171,7 +167,7 @@ func (x *indexer) call(s *source, needed uint64, returned func()) {
 			s.pausedUntil += urgentInterval
 			return
 		}
-		if !feed.Current {
+		if sent.lease = feed.Lease; !feed.Current {
 			sent = nil
 		}
 		if !reply.Follower && feed.After <= s.received {
@@ -214,7 +210,8 @@ func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
 func (x *indexer) reach(s *source, lsn uint64, proof *stamp) {
 	s.reached = max(s.reached, lsn)
 	if proof != nil {
-		s.currentAt = max(s.currentAt, proof.sentAt)
+		s.prove(proof)
+		x.proved = true
 	}
 	for len(s.waiters) > 0 && s.waiters[0].lsn <= s.reached {
 		w := s.waiters[0]
@@ -261,36 +258,4 @@ func compareLSN(w waiter, lsn uint64) int {
 		return -1
 	}
 	return 1
-}
-
-// lag is how far behind a shard may be.
-type lag time.Duration
-
-const unknownLag = lag(math.MaxInt64)
-
-// lag is the age of the source that has gone longest without proof of being current.
-func (x *indexer) lag() lag {
-	oldest := x.feeds[0].currentAt
-	for _, s := range x.feeds {
-		oldest = min(oldest, s.currentAt)
-	}
-	if oldest < 0 {
-		return unknownLag
-	}
-	return lag(x.term.Now() - oldest)
-}
-
-// milliseconds rounds up, and is nil if the lag is unknown.
-func (l lag) milliseconds() *uint32 {
-	if l == unknownLag {
-		return nil
-	}
-	return new(uint32(min(time.Duration(l).Milliseconds()+1, math.MaxUint32)))
-}
-
-func lagOf(ms *uint32) lag {
-	if ms == nil {
-		return unknownLag
-	}
-	return lag(time.Duration(*ms) * time.Millisecond)
 }

@@ -77,6 +77,7 @@ func (x *indexer) applied(followedOn any) {
 	if !followedOn.(bool) {
 		panic("a feed that this leader put in order left a gap")
 	}
+	x.noteArrivals(x.pending[0].source.shard, x.pending[0].feed.Effects)
 	x.pop()
 	x.passUnlogged()
 }
@@ -107,7 +108,7 @@ func (x *indexer) noteMore(s *source, more bool) {
 		return
 	}
 	s.inStep = false
-	if s.behindSince == 0 && s.currentAt >= 0 && now-s.currentAt < healthyLag {
+	if s.behindSince == 0 && s.currentAt != never && now-s.currentAt < healthyLag {
 		s.behindSince = now
 	}
 }

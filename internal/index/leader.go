@@ -18,6 +18,8 @@ type leader struct {
 	indexer    *indexer // nil until the build is defined
 	validation validation
 	heat       heat
+	// The pages with tokens that are waiting for checks.
+	readings []*reading
 	// Requests that came before the definition.
 	early []*shard.Request
 	// A command that this leader proposes once is on its way, or applied.
@@ -26,6 +28,7 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
+	m.heads = newHeads(m.options.HeadBytes)
 	l := &leader{machine: m, term: term}
 	l.Tick()
 	return l

@@ -8,10 +8,13 @@
 //
 //	machine.go, entries.go, intents.go   the replicated state
 //	leader.go    requests, and the build's life
-//	indexer.go   fetching changes, and knowing how current they are
+//	indexer.go   fetching changes, and waiting for them
+//	intake.go    the queue of changes, and its backlog
+//	currency.go  lag and leases
 //	unique.go    claims, and lookups by a unique value
 //	validate.go  the last step of a unique build
 //	page.go      one bucket's rows
+//	heads.go     the ends of often-read values, in memory
 //	query.go     tokens, and merging buckets
 //	heat.go      finding the values that need spreading
 package index
@@ -42,6 +45,8 @@ type Options struct {
 	MaxChangesPerSecond int
 	// HotRate is how many new entries a second make a value's bucket hot.
 	HotRate int
+	// HeadBytes bounds what a leader keeps in memory of its values' first pages.
+	HeadBytes int
 }
 
 type machine struct {
@@ -52,6 +57,7 @@ type machine struct {
 	// Checkpoints[source], and besides those only chunks.
 	state   *wire.IndexState
 	intents intents
+	heads   *heads // nil unless this replica leads
 
 	// Nil until defined.
 	table   *api.Table
@@ -65,6 +71,7 @@ type machine struct {
 // Open makes an index shard's machine.
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
 	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/4, defaultHotRate)
+	options.HeadBytes = cmp.Or(options.HeadBytes, 16<<20)
 	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}}
 	wire.MustDecode(m.state, state)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
@@ -85,7 +92,7 @@ func (m *machine) State() []byte {
 	return wire.Encode(m.state)
 }
 
-func (m *machine) Begin(uint64) {}
+func (m *machine) Begin(uint64) { m.heads = nil }
 
 func (m *machine) Apply(data []byte) any {
 	var c wire.IndexCommand

@@ -2,10 +2,12 @@ package index
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/token"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -13,7 +15,8 @@ const (
 	// A page ends with the row that passes this size.
 	maxPageBytes = 2 << 20
 	// At most so many rows are being checked at a time.
-	maxChecks = 128
+	maxChecks   = 128
+	maxArrivals = 2048
 )
 
 // page is rows in the query's order. A row's fields are the whole record, and
@@ -50,7 +53,7 @@ func (pg page) full(p *schema.Plan) bool {
 type reading struct {
 	*leader
 	req    *shard.Request
-	plan   *schema.Plan
+	plan   plan
 	done   func(page)
 	lo, hi []byte // what is left of the range
 	// horizon is the last entry taken, or nil once the range has ended.
@@ -60,11 +63,39 @@ type reading struct {
 	lag      lag
 	checking int // calls under way
 	checked  bool
+	// Entries that came into the part already read, while checks were under way.
+	arrivals []entry
 }
 
-func (l *leader) readPage(req *shard.Request, p *schema.Plan, done func(page)) {
-	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi}
+func (l *leader) readPage(req *shard.Request, p plan, done func(page)) {
+	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi, found: make([]entry, 0, min(p.Limit, maxChecks))}
 	r.round(p.Limit)
+	if r.checking > 0 && len(p.positions) > 0 {
+		l.readings = append(l.readings, r)
+	}
+}
+
+// noteArrivals keeps P3 across rounds. A token's record may move from ahead of
+// a reading to behind it, and would then be in no round though it always matched.
+func (l *leader) noteArrivals(source uint32, effects []*wire.Effect) {
+	l.readings = slices.DeleteFunc(l.readings, func(r *reading) bool { return r.checking == 0 || r.req.Answered() })
+	for _, r := range l.readings {
+		if !slices.ContainsFunc(r.plan.positions, func(at token.Position) bool { return at.Shard == source }) {
+			continue
+		}
+		for _, e := range effects {
+			if e.Op == wire.Effect_PUT && within(e.Key, r.plan.Lo, r.plan.Hi) && !within(e.Key, r.lo, r.hi) {
+				r.arrivals = append(r.arrivals, entry{key: e.Key, recordAt: int(e.RecordAt)})
+			}
+		}
+		if len(r.arrivals) > maxArrivals {
+			r.req.Fail(shard.Overloaded(l.term.Rand(), "index %q changed too fast for this page to be checked", l.index.Name))
+		}
+	}
+}
+
+func within(key, lo, hi []byte) bool {
+	return bytes.Compare(key, lo) >= 0 && bytes.Compare(key, hi) < 0
 }
 
 // round runs without a break, so entries, intents and lag are of one moment.
@@ -77,13 +108,19 @@ func (r *reading) round(want int) {
 	var doubtful []entry
 	var last []byte
 	r.horizon = nil
-	r.scanEntries(r.lo, r.hi, r.plan.Descending, func(e entry) bool {
+	// An entry's included fields may trail its record, so they satisfy no filter.
+	trusted, needsRecord := r.indexer.trust(), r.plan.Whole || r.plan.Filtered()
+	r.scanPlan(r.plan.Plan, r.lo, r.hi, func(e entry) bool {
 		if want == 0 || len(doubtful) == maxChecks {
 			r.horizon = last
 			return false
 		}
 		want, last = want-1, e.key
-		doubtful = append(doubtful, e)
+		if !needsRecord && trusted(e) {
+			r.found = append(r.found, e)
+		} else {
+			doubtful = append(doubtful, e)
+		}
 		return true
 	})
 	if r.plan.Descending {
@@ -92,6 +129,7 @@ func (r *reading) round(want int) {
 		r.lo = append(last[:len(last):len(last)], 0)
 	}
 
+	doubtful, r.arrivals = append(doubtful, r.arrivals...), nil
 	r.checking = 1
 	for len(doubtful) > 0 {
 		source := r.sourceOf(doubtful[0].recordKey())
@@ -117,7 +155,7 @@ func (r *reading) check(source int, keys [][]byte) {
 	r.readRecords(r.term, r.req, source, keys, func(read *wire.ReadReply) {
 		for i, doc := range read.Records {
 			now, ok := r.entryOf(doc, read.Versions[i], keys[i])
-			if !ok || bytes.Compare(now.Key, r.plan.Lo) < 0 || bytes.Compare(now.Key, r.plan.Hi) >= 0 || !r.plan.Accepts(doc) {
+			if !ok || !within(now.Key, r.plan.Lo, r.plan.Hi) || !r.plan.Accepts(doc) {
 				continue
 			}
 			if !r.plan.Whole {
@@ -137,12 +175,12 @@ func (r *reading) checkEnded() {
 		return
 	}
 	if r.checked {
-		r.found = arrange(r.plan, r.found)
+		r.found = arrange(r.plan.Plan, r.found)
 	}
 	pg := page{rows: r.found, lag: r.lag}
-	pg.cut(r.plan, r.horizon)
+	pg.cut(r.plan.Plan, r.horizon)
 	switch missing := r.plan.Limit - len(pg.rows); {
-	case r.horizon == nil || pg.full(r.plan):
+	case r.horizon == nil || pg.full(r.plan.Plan):
 		r.done(pg)
 	case r.plan.Filtered():
 		r.round(maxChecks)

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/schema"
@@ -11,6 +12,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
+
+// A new leader holds queries for at most this long, until its sources have
+// answered. Until then it would check every row, and could not tell its lag.
+const firstAnswersWait = 30 * time.Millisecond
 
 // plan is a checked query, with the positions that its tokens name in this table.
 type plan struct {
@@ -66,12 +71,14 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest, first bool) {
 		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", l.id))
 	case l.unique():
 		l.lookUp(req, p.Plan) // Always current, so it need not wait for tokens.
+	case l.term.Now()-l.indexer.startedAt < firstAnswersWait && l.indexer.lag() == unknownLag:
+		l.term.After(time.Millisecond, func() { l.query(req, q, first) })
 	default:
 		l.whenCurrent(req, p, func() {
 			if first {
-				l.mergeBuckets(req, q, p.Plan)
+				l.mergeBuckets(req, q, p)
 			} else {
-				l.readPage(req, p.Plan, func(part page) { req.Reply(part.asBucket()) })
+				l.readPage(req, p, func(part page) { req.Reply(part.asBucket()) })
 			}
 		})
 	}
@@ -97,12 +104,12 @@ func (l *leader) notCurrent() *api.Error {
 
 // mergeBuckets reads every bucket of a value. The width is read after the
 // confirmation, so it covers every write that committed before the query came.
-func (l *leader) mergeBuckets(req *shard.Request, q *api.QueryRequest, p *schema.Plan) {
+func (l *leader) mergeBuckets(req *shard.Request, q *api.QueryRequest, p plan) {
 	width := l.width(p.Value)
 	parts := make([]page, 0, width)
 	arrived := func(part page) {
 		if parts = append(parts, part); len(parts) == width {
-			req.Reply(merge(p, parts).asAnswer(p))
+			req.Reply(merge(p.Plan, parts).asAnswer(p.Plan))
 		}
 	}
 	if width > 1 && len(q.Tokens) > 0 {

@@ -5,7 +5,11 @@ package wire
 import (
 	"fmt"
 	"slices"
+	"time"
 )
+
+// LeaseTime is how long the lease in a Feed lasts, from when its Fetch was sent.
+const LeaseTime = 2 * time.Second
 
 // Message is any generated message.
 type Message interface {

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Runs every check, or only those named: ./test.sh lint tests
-# Needs Go, gcc and Spin. The Go tools are pinned in tools/, and built on first use.
+# Needs Go, gcc, Spin and Python. The tools are pinned in tools/, and fetched on first use.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-all=(generated lint models fuzz tests)
+all=(generated lint models fuzz tests python openapi)
 
 check_generated() {
   local before
@@ -34,6 +34,24 @@ check_fuzz() {
 # Many tests start clusters of processes, so few packages run at once on a small machine.
 check_tests() {
   go test -race -timeout 30m -p "$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))" ./...
+}
+
+# Puts a Python on the path that has the tools, and the client as a user would install it.
+use_python() {
+  [[ -x .data/venv/bin/pip ]] || python3 -m venv .data/venv
+  PATH=$PWD/.data/venv/bin:$PATH
+  pip install --quiet --disable-pip-version-check -r tools/python/requirements.txt ./clients/python
+}
+
+check_python() {
+  use_python
+  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests
+  tools/with-cluster python -m unittest discover clients/python/tests
+}
+
+check_openapi() {
+  use_python
+  tools/with-cluster test/openapi/check
 }
 
 (($#)) || set -- "${all[@]}"

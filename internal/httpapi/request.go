@@ -142,6 +142,8 @@ func explain(err error) error {
 
 func describeType(t reflect.Type) string {
 	switch t.Kind() {
+	case reflect.Pointer:
+		return describeType(t.Elem())
 	case reflect.Bool:
 		return "true or false"
 	case reflect.String:

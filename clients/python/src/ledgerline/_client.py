@@ -1,0 +1,267 @@
+"""Tables, indexes and sessions. docs/api.md says what each call means."""
+
+from __future__ import annotations
+
+import ssl
+import threading
+import time
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+from urllib.parse import quote
+
+from ._errors import IndexNotReady
+from ._tokens import Positions
+from ._transport import Transport
+
+Fields = Mapping[str, object]
+Range = Mapping[Literal["gt", "gte", "lt", "lte"], Fields]
+Condition = tuple[str, Literal["eq", "ne", "lt", "lte", "gt", "gte"], object]
+
+_ALTER_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class Written:
+    version: int
+    token: str
+    record: dict[str, Any] | None = None
+    """The new record, after an update."""
+
+
+@dataclass(frozen=True)
+class Row:
+    record: dict[str, Any]
+    version: int | None = None
+    """None if the record has only an index's fields."""
+
+
+@dataclass(frozen=True)
+class Page:
+    rows: list[Row]
+    cursor: str | None
+    """None on the last page."""
+    lag_ms: int | None
+
+
+class Client:
+    """Talks to one cluster, through any of the nodes at the given HTTP addresses (host:port)."""
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        timeout: float = 5.0,
+        tls: ssl.SSLContext | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
+        self.timeout = timeout
+        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls, headers or {})
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def table(self, name: str) -> Table:
+        return Table(self, None, name)
+
+    def session(self, token: str = "") -> Session:
+        """Returns a new session, or takes up the one that had this token."""
+        return Session(self, token)
+
+    def status(self) -> dict[str, Any]:
+        return self._call("GET", "status")
+
+    def _call(self, method: str, path: str, *, writes: bool = False, **body: object) -> dict[str, Any]:
+        alters = method in ("PUT", "DELETE")
+        timeout = max(self.timeout, _ALTER_SECONDS) if alters else self.timeout
+        given = {name: value for name, value in body.items() if value is not None}
+        return dict(self._transport.call(method, path, given, timeout, writes=writes or alters))
+
+
+class Session:
+    """Makes each query reflect the writes made through it before, or raise NotCurrent."""
+
+    def __init__(self, client: Client, token: str) -> None:
+        self._client = client
+        self._lock = threading.Lock()
+        self._positions = Positions()
+        self.add(token)
+
+    def table(self, name: str) -> Table:
+        return Table(self._client, self, name)
+
+    @property
+    def token(self) -> str:
+        """Stands for all of the session's writes, or is empty."""
+        with self._lock:
+            return self._positions.token()
+
+    def add(self, token: str) -> None:
+        """Makes the session's queries reflect a token's writes too."""
+        with self._lock:
+            self._positions.add(token)
+
+
+class Table:
+    def __init__(self, client: Client, session: Session | None, name: str) -> None:
+        self._client, self._session = client, session
+        self._path = "tables/" + quote(name, safe="")
+
+    def create(self, key: Sequence[str], *, shards: int | None = None) -> None:
+        """Returns once the table serves. It may exist already, if it is alike."""
+        self._client._call("PUT", self._path, key=key, shards=shards)
+
+    def drop(self) -> None:
+        self._client._call("DELETE", self._path)
+
+    def index(self, name: str) -> Index:
+        return Index(self._client, self._session, f"{self._path}/indexes/{quote(name, safe='')}")
+
+    def get(self, key: Fields) -> Row:
+        """Raises NotFound if there is no such record."""
+        return _row(self._client._call("POST", self._path + "/get", key=key))
+
+    def scan(self, *, page_size: int | None = None) -> Iterator[Row]:
+        cursor = None
+        while True:
+            page = _page(self._client._call("POST", self._path + "/scan", limit=page_size, cursor=cursor))
+            yield from page.rows
+            if not (cursor := page.cursor):
+                return
+
+    def put(
+        self,
+        record: Fields,
+        *,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        request_id: str | None = None,
+        retry: bool = False,
+    ) -> Written:
+        return self._write("put", request_id, retry, record=record, if_version=if_version, if_absent=if_absent)
+
+    def update(
+        self,
+        key: Fields,
+        set: Fields | None = None,
+        remove: Sequence[str] = (),
+        *,
+        if_version: int | None = None,
+        request_id: str | None = None,
+        retry: bool = False,
+    ) -> Written:
+        return self._write("update", request_id, retry, key=key, set=set, remove=remove, if_version=if_version)
+
+    def delete(
+        self, key: Fields, *, if_version: int | None = None, request_id: str | None = None, retry: bool = False
+    ) -> Written:
+        return self._write("delete", request_id, retry, key=key, if_version=if_version)
+
+    def _write(self, op: str, request_id: str | None, retry: bool, **body: object) -> Written:
+        if retry and not request_id:
+            raise ValueError("retry needs the request_id of the earlier try")
+        reply = self._client._call(
+            "POST", f"{self._path}/{op}", writes=True, request_id=request_id or uuid.uuid4().hex, retry=retry, **body
+        )
+        if self._session:
+            self._session.add(reply["token"])
+        return Written(reply["version"], reply["token"], reply.get("record"))
+
+
+class Index:
+    def __init__(self, client: Client, session: Session | None, path: str) -> None:
+        self._client, self._session, self._path = client, session, path
+
+    def create(
+        self,
+        partition: Sequence[str],
+        *,
+        sort: Sequence[str] = (),
+        where: Fields | None = None,
+        include: Sequence[str] = (),
+        unique: bool = False,
+        case_insensitive: bool = False,
+        shards: int | None = None,
+    ) -> None:
+        """Starts the build, and returns at once."""
+        self._client._call(
+            "PUT",
+            self._path,
+            partition=partition,
+            sort=sort,
+            where=where,
+            include=include,
+            unique=unique,
+            case_insensitive=case_insensitive,
+            shards=shards,
+        )
+
+    def drop(self) -> None:
+        self._client._call("DELETE", self._path)
+
+    def status(self) -> dict[str, Any]:
+        return self._client._call("GET", self._path)
+
+    def wait_until_ready(self, timeout: float = float("inf")) -> None:
+        """Raises IndexNotReady if the build fails, or the time is up."""
+        deadline = time.monotonic() + timeout
+        while (status := self.status())["state"] != "ready":
+            if status["state"] == "failed" or time.monotonic() >= deadline:
+                raise IndexNotReady(status.get("failure", "the index is still being built"))
+            time.sleep(0.2)
+
+    def lookup(self, match: Fields) -> Row | None:
+        """Returns the whole record that has a value of a unique index, if any has."""
+        return next(iter(self.query(match, limit=1, full=True).rows), None)
+
+    def query(
+        self,
+        match: Fields,
+        *,
+        range: Range | None = None,
+        filter: Sequence[Condition] = (),
+        descending: bool = False,
+        limit: int | None = None,
+        cursor: str | None = None,
+        tokens: Sequence[str] = (),
+        full: bool = False,
+    ) -> Page:
+        """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)]."""
+        own = self._session.token if self._session else ""
+        reply = self._client._call(
+            "POST",
+            self._path + "/query",
+            match=match,
+            range=range,
+            filter=[{"field": field, "op": op, "value": value} for field, op, value in filter],
+            order="desc" if descending else "asc",
+            limit=limit,
+            cursor=cursor,
+            tokens=[token for token in (*tokens, own) if token],
+            full=full,
+        )
+        return _page(reply)
+
+    def rows(self, match: Fields, **options: Any) -> Iterator[Row]:
+        """Yields the rows of every page. It takes the options of query, where limit is the size of a page."""
+        while True:
+            page = self.query(match, **options)
+            yield from page.rows
+            if not page.cursor:
+                return
+            options["cursor"] = page.cursor
+
+
+def _row(reply: Mapping[str, Any]) -> Row:
+    return Row(reply["record"], reply.get("version"))
+
+
+def _page(reply: Mapping[str, Any]) -> Page:
+    return Page([_row(row) for row in reply["rows"]], reply.get("cursor"), reply.get("lag_ms"))

@@ -1,0 +1,88 @@
+"""One exception for each of the API's error codes."""
+
+from typing import Any, ClassVar
+
+
+class Error(Exception):
+    """A call failed. Unless this is an OutcomeUnknown, it wrote nothing."""
+
+    code: ClassVar[str] = ""
+    retry_after: float = 0.0
+    """Seconds to wait before trying again."""
+
+
+class Invalid(Error):
+    """Bad input, which the message names."""
+
+    code = "invalid"
+
+
+class Unauthenticated(Error):
+    """The request has no valid credentials."""
+
+    code = "unauthenticated"
+
+
+class Forbidden(Error):
+    """The request is not allowed."""
+
+    code = "forbidden"
+
+
+class NotFound(Error):
+    """No such table, index or record."""
+
+    code = "not_found"
+
+
+class Duplicate(Error):
+    """Another record has that value of a unique index."""
+
+    code = "duplicate"
+
+
+class ConditionFailed(Error):
+    """if_version or if_absent did not hold."""
+
+    code = "condition_failed"
+
+
+class Overloaded(Error):
+    """The cluster is shedding load."""
+
+    code = "overloaded"
+
+
+class NotCurrent(Error):
+    """The index did not reach a token in time."""
+
+    code = "not_current"
+
+
+class IndexNotReady(Error):
+    """The index is being built, or has failed."""
+
+    code = "index_not_ready"
+
+
+class Unavailable(Error):
+    """No node could answer in time."""
+
+    code = "unavailable"
+
+
+class OutcomeUnknown(Error):
+    """The write may or may not take effect. Send it again with this request_id and retry=True."""
+
+    code = "outcome_unknown"
+    request_id: str | None = None
+
+
+_BY_CODE = {kind.code: kind for kind in Error.__subclasses__()}
+
+
+def from_reply(detail: dict[str, Any]) -> Error:
+    """Raises KeyError for an unknown code, which says nothing about a write."""
+    error = _BY_CODE[detail["code"]](detail["message"])
+    error.retry_after = detail.get("retry_after_ms", 0) / 1000
+    return error

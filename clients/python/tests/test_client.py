@@ -1,0 +1,129 @@
+"""Tests against a real cluster, which tools/with-cluster provides."""
+
+import http.client
+import http.server
+import json
+import os
+import re
+import signal
+import threading
+import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
+from decimal import Decimal
+from pathlib import Path
+
+import ledgerline
+
+NODES = json.loads(Path(os.environ["LEDGERLINE_CLUSTER_JSON"]).read_text())["nodes"]
+ADDRESSES = [node["http"] for node in NODES]
+
+
+@contextmanager
+def losing_replies(count: int) -> Iterator[str]:
+    """Yields the address of a proxy that delivers every request, but loses the first replies."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            nonlocal count
+            node = http.client.HTTPConnection(ADDRESSES[0])
+            node.request("POST", self.path, self.rfile.read(int(self.headers["Content-Length"])))
+            response = node.getresponse()
+            body = response.read()
+            node.close()
+            count -= 1
+            if count < 0:
+                self.send_response_only(response.status)
+                self.end_headers()
+                self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield f"127.0.0.1:{proxy.server_port}"
+        finally:
+            proxy.shutdown()
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.db = self.connect(ADDRESSES)
+        self.name = self._testMethodName
+        self.table = self.db.table(self.name)
+        self.table.create(["id"], shards=4)
+        self.addCleanup(self.table.drop)
+
+    def connect(self, addresses: str | list[str], timeout: float = 15) -> ledgerline.Client:
+        client = ledgerline.Client(addresses, timeout=timeout)
+        self.addCleanup(client.close)
+        return client
+
+    def test_values_come_back_exactly(self) -> None:
+        record = {"id": 10**37 + 1, "total": Decimal("0.10000000000000000001"), "more": [b"\0\xff", {"é😀": None}, True]}
+        written = self.table.put(record)
+        self.assertEqual(self.table.get({"id": 10**37 + 1}), ledgerline.Row(record, written.version))
+
+    def test_errors_have_types(self) -> None:
+        version = self.table.put({"id": 1, "note": "x"}).version
+        self.assertRaises(ledgerline.ConditionFailed, self.table.put, {"id": 1}, if_absent=True)
+        self.assertRaisesRegex(ledgerline.Invalid, '"id"', self.table.put, {"a": 1})
+        self.assertEqual(self.table.update({"id": 1}, {"a": 2}, ["note"], if_version=version).record, {"id": 1, "a": 2})
+        self.table.delete({"id": 1})
+        self.assertRaises(ledgerline.NotFound, self.table.get, {"id": 1})
+
+    def test_unique_lookup(self) -> None:
+        by_email = self.table.index("by_email")
+        by_email.create(["email"], unique=True, case_insensitive=True, shards=2)
+        by_email.wait_until_ready(60)
+        record = {"id": 1, "email": "Ada@example.com"}
+        written = self.table.put(record)
+        self.assertRaises(ledgerline.Duplicate, self.table.put, {"id": 2, "email": "ada@example.com"})
+        self.assertEqual(by_email.lookup({"email": "ADA@example.com"}), ledgerline.Row(record, written.version))
+        self.assertIsNone(by_email.lookup({"email": "bob@example.com"}))
+
+    def test_a_session_reads_its_writes(self) -> None:
+        self.table.index("by_shop").create(["shop"], sort=["at"], shards=2)
+        self.table.index("by_shop").wait_until_ready(60)
+        session, tokens = self.db.session(), []
+        table = session.table(self.name)
+        for i in range(30):
+            tokens.append(table.put({"id": i, "shop": 1, "at": i, "odd": i % 2}).token)
+            self.assertEqual(table.index("by_shop").query({"shop": 1}, descending=True, limit=1).rows[0].record["id"], i)
+        self.assertEqual(session.token, ledgerline.merge_tokens(*reversed(tokens)))
+        self.assertEqual(tokens[0], ledgerline.merge_tokens(tokens[0], ""))
+        self.assertRaises(ledgerline.Invalid, self.db.session, tokens[0][:-2])
+
+        elsewhere = self.connect(ADDRESSES).session(session.token).table(self.name).index("by_shop")
+        rows = elsewhere.rows({"shop": 1}, range={"gte": {"at": 20}}, filter=[("odd", "eq", 1)], limit=2)
+        self.assertEqual([row.record["id"] for row in rows], [21, 23, 25, 27, 29])
+        self.assertEqual(sorted(row.record["id"] for row in table.scan(page_size=7)), list(range(30)))
+
+    def test_a_write_whose_replies_are_lost_takes_effect_once(self) -> None:
+        with losing_replies(2) as proxy:
+            written = self.connect(proxy).table(self.name).put({"id": 1}, if_absent=True)
+        self.assertEqual(self.table.get({"id": 1}).version, written.version)
+
+    def test_an_unknown_outcome_can_be_settled(self) -> None:
+        with losing_replies(10**6) as proxy, self.assertRaises(ledgerline.OutcomeUnknown) as raised:
+            self.connect(proxy, timeout=1).table(self.name).put({"id": 1}, if_absent=True)
+        written = self.table.put({"id": 1}, if_absent=True, request_id=raised.exception.request_id, retry=True)
+        self.assertEqual(self.table.get({"id": 1}).version, written.version)
+
+    def test_a_write_that_was_never_sent_is_not_in_doubt(self) -> None:
+        with losing_replies(0) as closed:
+            pass
+        self.assertRaises(ledgerline.Unavailable, self.connect(closed, timeout=0.2).table(self.name).put, {"id": 1})
+
+    def test_calls_go_on_when_their_node_freezes(self) -> None:
+        frozen = NODES[self.db._transport._node]["pid"]
+        os.kill(frozen, signal.SIGSTOP)
+        self.addCleanup(os.kill, frozen, signal.SIGCONT)
+        for i in range(20):
+            written = self.table.put({"id": i}, if_absent=True)
+            self.assertEqual(self.table.get({"id": i}).version, written.version)
+
+    def test_the_readme_example_runs(self) -> None:
+        example = (Path(__file__).parent.parent / "README.md").read_text().split("```")[1].removeprefix("python")
+        printed: list[object] = []
+        exec(re.sub(r'\["localhost.*?\]', repr(ADDRESSES), example), {"print": printed.append})
+        self.assertEqual(printed, [{"id": 1, "merchant_id": 4, "created_at": 1700, "status": "open"}])

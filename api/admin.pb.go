@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Drift_Kind int32
+
+const (
+	Drift_MISSING      Drift_Kind = 0
+	Drift_EXTRA        Drift_Kind = 1
+	Drift_WRONG_FIELDS Drift_Kind = 2
+)
+
+// Enum value maps for Drift_Kind.
+var (
+	Drift_Kind_name = map[int32]string{
+		0: "MISSING",
+		1: "EXTRA",
+		2: "WRONG_FIELDS",
+	}
+	Drift_Kind_value = map[string]int32{
+		"MISSING":      0,
+		"EXTRA":        1,
+		"WRONG_FIELDS": 2,
+	}
+)
+
+func (x Drift_Kind) Enum() *Drift_Kind {
+	p := new(Drift_Kind)
+	*p = x
+	return p
+}
+
+func (x Drift_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Drift_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Drift_Kind) Type() protoreflect.EnumType {
+	return &file_api_admin_proto_enumTypes[0]
+}
+
+func (x Drift_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Drift_Kind.Descriptor instead.
+func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{10, 0}
+}
+
 type CatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -695,6 +744,240 @@ func (x *IndexStatusReply) GetChanges() []uint64 {
 	return nil
 }
 
+type VerifyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Build uint32                 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	// A base shard's records are checked for entries, and an index shard's entries for records.
+	Shard         uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Repair        bool   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyRequest) Reset() {
+	*x = VerifyRequest{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyRequest) ProtoMessage() {}
+
+func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
+func (*VerifyRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *VerifyRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *VerifyRequest) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *VerifyRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *VerifyRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *VerifyRequest) GetRepair() bool {
+	if x != nil {
+		return x.Repair
+	}
+	return false
+}
+
+type VerifyReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Checked uint32                 `protobuf:"varint,1,opt,name=checked,proto3" json:"checked,omitempty"`
+	Drift   []*Drift               `protobuf:"bytes,2,rep,name=drift,proto3" json:"drift,omitempty"`
+	// How many looked wrong, but changed too often to be judged.
+	Unsettled uint32 `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// Empty at the end of the shard.
+	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyReply) Reset() {
+	*x = VerifyReply{}
+	mi := &file_api_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyReply) ProtoMessage() {}
+
+func (x *VerifyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
+func (*VerifyReply) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VerifyReply) GetChecked() uint32 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
+func (x *VerifyReply) GetDrift() []*Drift {
+	if x != nil {
+		return x.Drift
+	}
+	return nil
+}
+
+func (x *VerifyReply) GetUnsettled() uint32 {
+	if x != nil {
+		return x.Unsettled
+	}
+	return 0
+}
+
+func (x *VerifyReply) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// Drift is an entry that differs from its record, and not for lag.
+type Drift struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Kind       Drift_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.v1.Drift_Kind" json:"kind,omitempty"`
+	IndexShard uint32                 `protobuf:"varint,2,opt,name=index_shard,json=indexShard,proto3" json:"index_shard,omitempty"`
+	// Documents: the record's key, and the entry's partition and sort fields.
+	Key      []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Entry    []byte `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	Repaired bool   `protobuf:"varint,5,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// Why a repair was refused.
+	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drift) Reset() {
+	*x = Drift{}
+	mi := &file_api_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drift) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drift) ProtoMessage() {}
+
+func (x *Drift) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drift.ProtoReflect.Descriptor instead.
+func (*Drift) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Drift) GetKind() Drift_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Drift_MISSING
+}
+
+func (x *Drift) GetIndexShard() uint32 {
+	if x != nil {
+		return x.IndexShard
+	}
+	return 0
+}
+
+func (x *Drift) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Drift) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *Drift) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
+}
+
+func (x *Drift) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -703,7 +986,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +998,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +1011,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type StatusReply struct {
@@ -746,7 +1029,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +1041,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1054,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -829,7 +1112,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1124,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1137,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -905,7 +1188,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1200,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1213,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -966,7 +1249,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1261,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1274,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -1030,7 +1313,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1325,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1338,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -1095,7 +1378,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1390,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1403,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GiveUpRequest) GetNode() string {
@@ -1139,7 +1422,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1434,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1447,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -1232,7 +1515,30 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aspreads\x18\a \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aintents\x18\b \x01(\x04R\aintents\x12\x18\n" +
 	"\achanges\x18\t \x03(\x04R\achangesB\t\n" +
-	"\a_lag_ms\"\x0f\n" +
+	"\a_lag_ms\"\x81\x01\n" +
+	"\rVerifyRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\rR\x05build\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x16\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\"\x89\x01\n" +
+	"\vVerifyReply\x12\x18\n" +
+	"\achecked\x18\x01 \x01(\rR\achecked\x12*\n" +
+	"\x05drift\x18\x02 \x03(\v2\x14.ledgerline.v1.DriftR\x05drift\x12\x1c\n" +
+	"\tunsettled\x18\x03 \x01(\rR\tunsettled\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xe7\x01\n" +
+	"\x05Drift\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12\x1f\n" +
+	"\vindex_shard\x18\x02 \x01(\rR\n" +
+	"indexShard\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
+	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x1a\n" +
+	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"0\n" +
+	"\x04Kind\x12\v\n" +
+	"\aMISSING\x10\x00\x12\t\n" +
+	"\x05EXTRA\x10\x01\x12\x10\n" +
+	"\fWRONG_FIELDS\x10\x02\"\x0f\n" +
 	"\rStatusRequest\"\x82\x02\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
@@ -1268,11 +1574,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\",\n" +
 	"\vGiveUpReply\x12\x1d\n" +
 	"\n" +
-	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\xda\x02\n" +
+	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\x9e\x03\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
 	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12B\n" +
+	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12B\n" +
 	"\x06Status\x12\x1c.ledgerline.v1.StatusRequest\x1a\x1a.ledgerline.v1.StatusReply\x12B\n" +
 	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
@@ -1288,68 +1595,77 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 	return file_api_admin_proto_rawDescData
 }
 
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_admin_proto_goTypes = []any{
-	(*CatalogRequest)(nil),   // 0: ledgerline.v1.CatalogRequest
-	(*AlterRequest)(nil),     // 1: ledgerline.v1.AlterRequest
-	(*CreateTable)(nil),      // 2: ledgerline.v1.CreateTable
-	(*CreateIndex)(nil),      // 3: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),        // 4: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),    // 5: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),       // 6: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil), // 7: ledgerline.v1.IndexStatusReply
-	(*StatusRequest)(nil),    // 8: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),      // 9: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),       // 10: ledgerline.v1.NodeStatus
-	(*Traffic)(nil),          // 11: ledgerline.v1.Traffic
-	(*Latency)(nil),          // 12: ledgerline.v1.Latency
-	(*ShardStatus)(nil),      // 13: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),    // 14: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),      // 15: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),           // 16: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),  // 17: ledgerline.v1.IndexDefinition
-	(*Index)(nil),            // 18: ledgerline.v1.Index
-	(*Spread)(nil),           // 19: ledgerline.v1.Spread
-	(*Node)(nil),             // 20: ledgerline.v1.Node
-	(*Shard)(nil),            // 21: ledgerline.v1.Shard
-	(*Delta)(nil),            // 22: ledgerline.v1.Delta
+	(Drift_Kind)(0),          // 0: ledgerline.v1.Drift.Kind
+	(*CatalogRequest)(nil),   // 1: ledgerline.v1.CatalogRequest
+	(*AlterRequest)(nil),     // 2: ledgerline.v1.AlterRequest
+	(*CreateTable)(nil),      // 3: ledgerline.v1.CreateTable
+	(*CreateIndex)(nil),      // 4: ledgerline.v1.CreateIndex
+	(*IndexName)(nil),        // 5: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),    // 6: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),       // 7: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil), // 8: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),    // 9: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 10: ledgerline.v1.VerifyReply
+	(*Drift)(nil),            // 11: ledgerline.v1.Drift
+	(*StatusRequest)(nil),    // 12: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),      // 13: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),       // 14: ledgerline.v1.NodeStatus
+	(*Traffic)(nil),          // 15: ledgerline.v1.Traffic
+	(*Latency)(nil),          // 16: ledgerline.v1.Latency
+	(*ShardStatus)(nil),      // 17: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),    // 18: ledgerline.v1.GiveUpRequest
+	(*GiveUpReply)(nil),      // 19: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),           // 20: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),  // 21: ledgerline.v1.IndexDefinition
+	(*Index)(nil),            // 22: ledgerline.v1.Index
+	(*Spread)(nil),           // 23: ledgerline.v1.Spread
+	(*Node)(nil),             // 24: ledgerline.v1.Node
+	(*Shard)(nil),            // 25: ledgerline.v1.Shard
+	(*Delta)(nil),            // 26: ledgerline.v1.Delta
 }
 var file_api_admin_proto_depIdxs = []int32{
-	2,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
-	3,  // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	4,  // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	4,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	4,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	5,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	16, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	4,  // 7: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	17, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	4,  // 9: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	18, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	19, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	10, // 12: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	13, // 13: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	7,  // 14: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	20, // 15: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	11, // 16: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	12, // 17: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	12, // 18: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	21, // 19: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	0,  // 20: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	1,  // 21: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	4,  // 22: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	8,  // 23: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	14, // 24: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	22, // 25: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	6,  // 26: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	7,  // 27: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	9,  // 28: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	15, // 29: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
+	4,  // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
+	5,  // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	5,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	5,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	6,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	20, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	5,  // 7: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	21, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	5,  // 9: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	22, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	23, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	11, // 12: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	0,  // 13: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	14, // 14: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	17, // 15: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	8,  // 16: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	24, // 17: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	15, // 18: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	16, // 19: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	16, // 20: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	25, // 21: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	1,  // 22: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 23: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	5,  // 24: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	9,  // 25: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	12, // 26: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	18, // 27: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	26, // 28: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	7,  // 29: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	8,  // 30: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	10, // 31: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	13, // 32: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	19, // 33: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1377,13 +1693,14 @@ func file_api_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_admin_proto_goTypes,
 		DependencyIndexes: file_api_admin_proto_depIdxs,
+		EnumInfos:         file_api_admin_proto_enumTypes,
 		MessageInfos:      file_api_admin_proto_msgTypes,
 	}.Build()
 	File_api_admin_proto = out.File

@@ -22,6 +22,7 @@ const (
 	Admin_Catalog_FullMethodName     = "/ledgerline.v1.Admin/Catalog"
 	Admin_Alter_FullMethodName       = "/ledgerline.v1.Admin/Alter"
 	Admin_IndexStatus_FullMethodName = "/ledgerline.v1.Admin/IndexStatus"
+	Admin_Verify_FullMethodName      = "/ledgerline.v1.Admin/Verify"
 	Admin_Status_FullMethodName      = "/ledgerline.v1.Admin/Status"
 	Admin_GiveUp_FullMethodName      = "/ledgerline.v1.Admin/GiveUp"
 )
@@ -37,6 +38,8 @@ type AdminClient interface {
 	// Alter changes the catalog. Every change may safely be sent twice.
 	Alter(ctx context.Context, in *AlterRequest, opts ...grpc.CallOption) (*AlterReply, error)
 	IndexStatus(ctx context.Context, in *IndexName, opts ...grpc.CallOption) (*IndexStatusReply, error)
+	// Verify compares a piece of one shard, of a table or of its index, with the other side.
+	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
 	// Status falls back on asking the nodes themselves while the catalog is down.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error)
 	// GiveUp tells every reachable node to stop waiting for a node that is lost
@@ -82,6 +85,16 @@ func (c *adminClient) IndexStatus(ctx context.Context, in *IndexName, opts ...gr
 	return out, nil
 }
 
+func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyReply)
+	err := c.cc.Invoke(ctx, Admin_Verify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusReply)
@@ -113,6 +126,8 @@ type AdminServer interface {
 	// Alter changes the catalog. Every change may safely be sent twice.
 	Alter(context.Context, *AlterRequest) (*AlterReply, error)
 	IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error)
+	// Verify compares a piece of one shard, of a table or of its index, with the other side.
+	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
 	// Status falls back on asking the nodes themselves while the catalog is down.
 	Status(context.Context, *StatusRequest) (*StatusReply, error)
 	// GiveUp tells every reachable node to stop waiting for a node that is lost
@@ -136,6 +151,9 @@ func (UnimplementedAdminServer) Alter(context.Context, *AlterRequest) (*AlterRep
 }
 func (UnimplementedAdminServer) IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method IndexStatus not implemented")
+}
+func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*VerifyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
 }
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
@@ -218,6 +236,24 @@ func _Admin_IndexStatus_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Verify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Verify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Verify(ctx, req.(*VerifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -272,6 +308,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "IndexStatus",
 			Handler:    _Admin_IndexStatus_Handler,
+		},
+		{
+			MethodName: "Verify",
+			Handler:    _Admin_Verify_Handler,
 		},
 		{
 			MethodName: "Status",

@@ -58,6 +58,11 @@ func (c *Client) IndexStatus(ctx context.Context, req *api.IndexName) (*api.Inde
 	return askFor(ctx, c, api.AdminClient.IndexStatus, req)
 }
 
+// Verify takes one step of `ledgerline index verify`.
+func (c *Client) Verify(ctx context.Context, req *api.VerifyRequest) (*api.VerifyReply, error) {
+	return askFor(ctx, c, api.AdminClient.Verify, req)
+}
+
 // Status returns the nodes, shards and indexes, and what is unhealthy.
 func (c *Client) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusReply, error) {
 	return askFor(ctx, c, api.AdminClient.Status, req)

@@ -74,6 +74,15 @@ func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
 	return b.frozenWidth(value)
 }
 
+// placed returns the effect that puts a stored record's entry where it belongs, or nil if it has none.
+func (b *build) placed(key []byte, stored *wire.Stored) *wire.Effect {
+	entry, ok, _ := b.entry(stored.Record, key)
+	if !ok {
+		return nil
+	}
+	return b.effect(wire.Effect_PUT, entry, b.widthOf(stored, valueOf(entry)))
+}
+
 // effect routes an entry to its bucket.
 func (b *build) effect(op wire.Effect_Op, e schema.Entry, width uint32) *wire.Effect {
 	// The hash's high bits chose the base shard, so its low bits choose the bucket.

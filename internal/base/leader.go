@@ -68,6 +68,10 @@ func (l *leader) Serve(req *shard.Request) {
 		l.term.Confirm(func() { l.page(req, op.Scan) })
 	case *wire.Request_Fetch:
 		l.fetch(req, op.Fetch)
+	case *wire.Request_Expect:
+		l.term.Confirm(func() { l.expect(req, op.Expect) })
+	case *wire.Request_Repair:
+		l.repair(req, op.Repair)
 	case *wire.Request_Sample:
 		l.sample(req, op.Sample)
 	default:

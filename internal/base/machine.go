@@ -17,6 +17,7 @@
 //	feed.go     shipping changes to index shards
 //	lease.go    leave marks, and the leases that rest on them
 //	scan.go     backfilling a new index
+//	verify.go   what an index should hold, and repairing it
 package base
 
 import (

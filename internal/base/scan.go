@@ -57,8 +57,7 @@ func (l *leader) readSlice(c *chunk) {
 			return false
 		}
 		c.rows++
-		if entry, ok, _ := b.entry(stored.Record, key); ok {
-			e := b.effect(wire.Effect_PUT, entry, b.widthOf(stored, valueOf(entry)))
+		if e := b.placed(key, stored); e != nil {
 			e.Version = stored.Version
 			c.entries[e.Shard] = append(c.entries[e.Shard], e)
 			c.size += len(e.Key) + len(e.Fields)

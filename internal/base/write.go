@@ -25,6 +25,8 @@ type write struct {
 	req *shard.Request
 	*api.WriteRequest
 	key []byte
+	// A repair has an empty WriteRequest, and leaves its record as it is.
+	repair *wire.Repair
 
 	commit *wire.Commit
 	// The effects that need a claim, in the order of their builds. Since every
@@ -54,12 +56,16 @@ func (l *leader) write(req *shard.Request, op *api.WriteRequest) {
 		req.Fail(err)
 		return
 	}
-	w := &write{req: req, WriteRequest: op, key: key}
-	queue := l.latches[string(key)]
+	l.latch(&write{req: req, WriteRequest: op, key: key})
+}
+
+// latch queues a write behind the others to its key.
+func (l *leader) latch(w *write) {
+	queue := l.latches[string(w.key)]
 	if len(queue) > 1 && queue[1].req.Answered() {
 		queue = append(queue[:1], slices.DeleteFunc(queue[1:], func(w *write) bool { return w.req.Answered() })...)
 	}
-	l.latches[string(key)] = append(queue, w)
+	l.latches[string(w.key)] = append(queue, w)
 	if len(queue) == 0 && !l.begin(w) {
 		l.unlatch(w)
 	}
@@ -125,6 +131,8 @@ func (w *write) mustLog() bool { return w.Retry && len(w.RequestId) > 0 }
 func (l *leader) evaluate(w *write) *api.Error {
 	old, c := l.read(w.key), w.commit
 	switch exists := old.Version != 0; {
+	case w.repair != nil:
+		return l.addRepair(w, old)
 	case w.IfAbsent && exists:
 		return api.Errorf(api.Error_CONDITION_FAILED, "the record exists, at version %d", old.Version)
 	case w.IfVersion != nil && *w.IfVersion != old.Version:

@@ -16,8 +16,8 @@ import (
 )
 
 func indexCommand() *cobra.Command {
-	return group("index", "Build, inspect and drop indexes",
-		indexCreateCommand(), indexListCommand(), indexShowCommand(), indexSpreadCommand(),
+	return group("index", "Build, inspect, verify and drop indexes",
+		indexCreateCommand(), indexListCommand(), indexShowCommand(), indexVerifyCommand(), indexSpreadCommand(),
 		indexAlterCommand("drop", "Delete an index, or cancel its build", "Dropped index %s/%s.", func(name *api.IndexName) *api.AlterRequest {
 			return &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}}
 		}),

@@ -198,6 +198,9 @@ func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
 		for len(fresh) > 0 && fresh[0].Version <= s.received {
 			fresh = fresh[1:]
 		}
+		if failpoint.Skip("index-effects") {
+			fresh = nil // Plants drift.
+		}
 		s.received = max(s.received, feed.Through)
 		x.heat.count(fresh)
 		logged := len(fresh) > 0 || x.intents.anyBelow(position, feed.Floor)

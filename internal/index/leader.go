@@ -66,6 +66,8 @@ func (l *leader) Serve(req *shard.Request) {
 		l.query(req, op.Query, true)
 	case *wire.Request_Bucket:
 		l.query(req, op.Bucket, false)
+	case *wire.Request_Inspect:
+		l.inspect(req, op.Inspect)
 	case *wire.Request_Spread:
 		l.declareSpread(req, op.Spread)
 	default:

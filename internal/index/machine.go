@@ -16,6 +16,7 @@
 //	page.go      one bucket's rows
 //	heads.go     the ends of often-read values, in memory
 //	query.go     tokens, and merging buckets
+//	inspect.go   showing entries to whoever verifies them
 //	heat.go      finding the values that need spreading
 package index
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/access"
+	"github.com/ledgerline/ledgerline/internal/verify"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -61,6 +62,14 @@ func (a admin) IndexStatus(ctx context.Context, req *api.IndexName) (*api.IndexS
 	}
 	reply, err := a.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_IndexStatus{IndexStatus: req}})
 	return reply.GetIndexStatus(), err
+}
+
+func (a admin) Verify(ctx context.Context, req *api.VerifyRequest) (*api.VerifyReply, error) {
+	b, _, err := a.authorize(ctx, req.Table, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	return verify.Step(ctx, b.Host, req)
 }
 
 func (a admin) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusReply, error) {

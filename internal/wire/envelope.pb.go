@@ -310,6 +310,9 @@ type Request struct {
 	//	*Request_Spread
 	//	*Request_Sample
 	//	*Request_Catalog
+	//	*Request_Expect
+	//	*Request_Inspect
+	//	*Request_Repair
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -483,6 +486,33 @@ func (x *Request) GetCatalog() *CatalogRequest {
 	return nil
 }
 
+func (x *Request) GetExpect() *Expect {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Expect); ok {
+			return x.Expect
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetInspect() *Inspect {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Inspect); ok {
+			return x.Inspect
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRepair() *Repair {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Repair); ok {
+			return x.Repair
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -540,6 +570,18 @@ type Request_Catalog struct {
 	Catalog *CatalogRequest `protobuf:"bytes,15,opt,name=catalog,proto3,oneof"`
 }
 
+type Request_Expect struct {
+	Expect *Expect `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
+}
+
+type Request_Inspect struct {
+	Inspect *Inspect `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
+}
+
+type Request_Repair struct {
+	Repair *Repair `protobuf:"bytes,22,opt,name=repair,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -566,6 +608,12 @@ func (*Request_Sample) isRequest_Op() {}
 
 func (*Request_Catalog) isRequest_Op() {}
 
+func (*Request_Expect) isRequest_Op() {}
+
+func (*Request_Inspect) isRequest_Op() {}
+
+func (*Request_Repair) isRequest_Op() {}
+
 // Reply has an error, or the result that its request calls for, if any.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -583,6 +631,8 @@ type Reply struct {
 	//	*Reply_Bucket
 	//	*Reply_Sample
 	//	*Reply_Catalog
+	//	*Reply_Expect
+	//	*Reply_Inspect
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -720,6 +770,24 @@ func (x *Reply) GetCatalog() *CatalogReply {
 	return nil
 }
 
+func (x *Reply) GetExpect() *ExpectReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Expect); ok {
+			return x.Expect
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetInspect() *InspectReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Inspect); ok {
+			return x.Inspect
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -760,6 +828,14 @@ type Reply_Catalog struct {
 	Catalog *CatalogReply `protobuf:"bytes,15,opt,name=catalog,proto3,oneof"`
 }
 
+type Reply_Expect struct {
+	Expect *ExpectReply `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
+}
+
+type Reply_Inspect struct {
+	Inspect *InspectReply `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -778,11 +854,15 @@ func (*Reply_Sample) isReply_Result() {}
 
 func (*Reply_Catalog) isReply_Result() {}
 
+func (*Reply_Expect) isReply_Result() {}
+
+func (*Reply_Inspect) isReply_Result() {}
+
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"@\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xe6\x04\n" +
 	"\bEnvelope\x12\x19\n" +
@@ -802,7 +882,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x12+\n" +
 	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beatB\x06\n" +
-	"\x04body\"\xe7\x05\n" +
+	"\x04body\"\x83\a\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -820,8 +900,11 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06bucket\x18\f \x01(\v2\x1b.ledgerline.v1.QueryRequestH\x00R\x06bucket\x12/\n" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
-	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalogB\x04\n" +
-	"\x02op\"\xa6\x04\n" +
+	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x121\n" +
+	"\x06expect\x18\x14 \x01(\v2\x17.ledgerline.wire.ExpectH\x00R\x06expect\x124\n" +
+	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x121\n" +
+	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repairB\x04\n" +
+	"\x02op\"\x99\x05\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -833,7 +916,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04feed\x18\b \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x126\n" +
 	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
-	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalogB\b\n" +
+	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
+	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x129\n" +
+	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspectB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -873,15 +958,20 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.Spread)(nil),       // 20: ledgerline.v1.Spread
 	(*Sample)(nil),           // 21: ledgerline.wire.Sample
 	(*CatalogRequest)(nil),   // 22: ledgerline.wire.CatalogRequest
-	(*api.Error)(nil),        // 23: ledgerline.v1.Error
-	(*api.WriteReply)(nil),   // 24: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),     // 25: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),    // 26: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),   // 27: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),        // 28: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),      // 29: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),      // 30: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),     // 31: ledgerline.wire.CatalogReply
+	(*Expect)(nil),           // 23: ledgerline.wire.Expect
+	(*Inspect)(nil),          // 24: ledgerline.wire.Inspect
+	(*Repair)(nil),           // 25: ledgerline.wire.Repair
+	(*api.Error)(nil),        // 26: ledgerline.v1.Error
+	(*api.WriteReply)(nil),   // 27: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),     // 28: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),    // 29: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),   // 30: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),        // 31: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),      // 32: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),      // 33: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),     // 34: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),      // 35: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),     // 36: ledgerline.wire.InspectReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -907,21 +997,26 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	20, // 20: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
 	21, // 21: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
 	22, // 22: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	23, // 23: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	24, // 24: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	25, // 25: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	26, // 26: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	27, // 27: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	28, // 28: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	17, // 29: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	29, // 30: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	30, // 31: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	31, // 32: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 23: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	24, // 24: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	25, // 25: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	26, // 26: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	27, // 27: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	28, // 28: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	29, // 29: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	30, // 30: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	31, // 31: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	17, // 32: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	32, // 33: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	33, // 34: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	34, // 35: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	35, // 36: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	36, // 37: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -932,6 +1027,7 @@ func file_internal_wire_envelope_proto_init() {
 	file_internal_wire_catalog_proto_init()
 	file_internal_wire_index_proto_init()
 	file_internal_wire_replica_proto_init()
+	file_internal_wire_verify_proto_init()
 	file_internal_wire_envelope_proto_msgTypes[1].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Confirm)(nil),
@@ -957,6 +1053,9 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Spread)(nil),
 		(*Request_Sample)(nil),
 		(*Request_Catalog)(nil),
+		(*Request_Expect)(nil),
+		(*Request_Inspect)(nil),
+		(*Request_Repair)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[3].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -968,6 +1067,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Bucket)(nil),
 		(*Reply_Sample)(nil),
 		(*Reply_Catalog)(nil),
+		(*Reply_Expect)(nil),
+		(*Reply_Inspect)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

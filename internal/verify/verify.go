@@ -1,0 +1,115 @@
+// Package verify compares an index with its table while writes go on, and mends
+// what differs. It looks both ways: for entries that no record calls for, and for
+// records whose entry is missing or has the wrong fields.
+//
+// An index may always lag, so a difference is only a suspicion. It is drift if
+// it survives this, in this order:
+//
+//  1. read the record, at version v, while its shard is at LSN L
+//  2. wait until the index shard has reached L, and read the entry
+//  3. read the record again, and find it still at version v
+//
+// No change to the record came after L and before step 3, so the index shard had
+// every one when the entry was read. An absent record has no version to compare,
+// and may have come and gone in between. For that the entry must be no newer than L.
+//
+// It sees each shard as its leader has it. A repair goes through the logs, and so
+// reaches every replica.
+//
+//	verify.go  walking all shards, on the client's side
+//	step.go    one piece of one shard, on a node
+//	judge.go   the three steps above
+package verify
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	// walkers is how many shards are walked at once. Few, as the cluster has other work.
+	walkers = 4
+	// stepPatience outlasts a failover, or a node's restart.
+	stepPatience = time.Minute
+)
+
+// Job verifies one build of an index.
+type Job struct {
+	Table  *api.Table
+	Index  *api.Index
+	Repair bool
+	// Step has some node run [Step].
+	Step func(context.Context, *api.VerifyRequest) (*api.VerifyReply, error)
+	// Found hears of each drift, and Progress of the totals so far. They are called one at a time.
+	Found    func(*api.Drift)
+	Progress func(Totals)
+}
+
+// Totals sums up a job.
+type Totals struct {
+	Entries  int64 `json:"entries"`
+	Records  int64 `json:"records"`
+	Drifted  int64 `json:"drifted"`
+	Repaired int64 `json:"repaired"`
+	// Unsettled counts the suspects whose records changed at every look.
+	Unsettled int64 `json:"unsettled"`
+}
+
+// Run walks every shard of both sides. Entries come first: an extra one in a
+// unique index would refuse the repair of the record that really has the value.
+func (j Job) Run(ctx context.Context) (Totals, error) {
+	w := walk{Job: j}
+	err := w.shards(ctx, j.Index.Ranges, &w.totals.Entries)
+	if err == nil {
+		err = w.shards(ctx, j.Table.Ranges, &w.totals.Records)
+	}
+	return w.totals, err
+}
+
+type walk struct {
+	Job
+	mu     sync.Mutex
+	totals Totals
+}
+
+func (w *walk) shards(ctx context.Context, ranges []*api.Range, checked *int64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(walkers)
+	for _, r := range ranges {
+		group.Go(func() error {
+			req := &api.VerifyRequest{Table: w.Table.Name, Build: w.Index.Build, Shard: r.Shard, Repair: w.Repair}
+			for {
+				ctx, cancel := context.WithTimeout(ctx, stepPatience)
+				reply, err := w.Step(ctx, req)
+				cancel()
+				if err != nil {
+					return err
+				}
+				w.count(reply, checked)
+				if req.Cursor = reply.Cursor; len(req.Cursor) == 0 {
+					return nil
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
+
+func (w *walk) count(reply *api.VerifyReply, checked *int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*checked += int64(reply.Checked)
+	w.totals.Unsettled += int64(reply.Unsettled)
+	for _, drift := range reply.Drift {
+		if w.totals.Drifted++; drift.Repaired {
+			w.totals.Repaired++
+		}
+		w.Found(drift)
+	}
+	w.Progress(w.totals)
+}

@@ -35,6 +35,9 @@ type ClusterOptions struct {
 	Dir       string           `json:"-"`
 	NodeFlags []string         `json:"node_flags,omitempty"`
 	Layout    quillmart.Layout `json:"layout"`
+	TLS       bool             `json:"tls,omitempty"`
+	// Credentials, unless nil, adds to a client's config what a running cluster asks for.
+	Credentials func(*client.Config) error `json:"-"`
 	// Binary is the ledgerline command. The default is this process's own.
 	Binary string `json:"-"`
 }
@@ -47,6 +50,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.Addresses, "addr", o.Addresses, "gRPC addresses of a running cluster (default: start one on this machine)")
 	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this folder (default: a temporary one)")
+	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
 	f.Uint32Var(&l.OrderShards, "order-shards", l.OrderShards, "shards of the table orders")
@@ -66,6 +70,7 @@ type Cluster struct {
 	// local is nil if somebody else runs the nodes.
 	local *local.Cluster
 	urls  []string
+	web   *http.Client
 }
 
 // Run starts or dials a cluster, loads it, runs a scenario and prints the result.
@@ -83,7 +88,7 @@ func Run(ctx context.Context, options Options, where ClusterOptions, out, log io
 		}
 		defer stop()
 	}
-	if c.client, err = client.Dial(ctx, client.Config{Addresses: c.Addresses, Timeout: c.Timeout}); err != nil {
+	if err := c.dial(ctx); err != nil {
 		return err
 	}
 	defer c.client.Close()
@@ -121,7 +126,7 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 		remove = func() { _ = os.RemoveAll(dir) }
 	}
 	c.local, err = local.Start(ctx, local.Config{
-		Binary: c.Binary, Nodes: c.Nodes, Dir: dir,
+		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS,
 		Args: func(int) []string { return c.NodeFlags },
 		Died: func(err error) { c.logf("%v", err) },
 	})
@@ -139,6 +144,20 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 	return func() { c.local.Stop(); remove() }, nil
 }
 
+func (c *Cluster) dial(ctx context.Context) (err error) {
+	config := client.Config{Addresses: c.Addresses, Timeout: c.Timeout}
+	if c.local != nil {
+		config.TLS = c.local.TLS()
+	} else if c.Credentials != nil {
+		if err := c.Credentials(&config); err != nil {
+			return err
+		}
+	}
+	c.TLS, c.web = config.TLS != nil, &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}}
+	c.client, err = client.Dial(ctx, config)
+	return err
+}
+
 func (c *Cluster) prepare(ctx context.Context) error {
 	c.shop = quillmart.Shop{Cluster: c.client}
 	if !c.Loaded {
@@ -150,12 +169,16 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	scheme := "http://"
+	if c.TLS {
+		scheme = "https://"
+	}
 	for _, node := range catalog.Nodes {
-		c.urls = append(c.urls, "http://"+node.HttpAddress)
+		c.urls = append(c.urls, scheme+node.HttpAddress)
 	}
 	c.Nodes, c.profileServers = len(c.urls), c.profileNodes
 	if c.local == nil && c.Part.Index == 0 {
-		c.Meter = &usage.Remote{URLs: c.urls}
+		c.Meter = &usage.Remote{URLs: c.urls, Web: c.web}
 	} else if c.local == nil {
 		c.Meter = &usage.Remote{} // the first part meters the nodes for all
 	}
@@ -191,7 +214,7 @@ func (c *Cluster) calm(ctx context.Context) {
 // total returns a metric's sum over the nodes that answer.
 func (c *Cluster) total(metric string) (sum float64) {
 	for _, url := range c.urls {
-		sum += usage.Scrape(url)[metric]
+		sum += usage.Scrape(c.web, url)[metric]
 	}
 	return sum
 }
@@ -203,18 +226,18 @@ func (c *Cluster) profileNodes(ctx context.Context, prefix string, length time.D
 	for i, url := range c.urls[:min(len(c.urls), profiledNodes)] {
 		group.Go(func() error {
 			profile := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", url, length.Seconds())
-			return download(ctx, profile, fmt.Sprintf("%snode%d.pprof", prefix, i+1))
+			return c.download(ctx, profile, fmt.Sprintf("%snode%d.pprof", prefix, i+1))
 		})
 	}
 	return group.Wait()
 }
 
-func download(ctx context.Context, url, path string) error {
+func (c *Cluster) download(ctx context.Context, url, path string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := c.web.Do(req)
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,7 @@ func (s *scenario) command(run func(*bench.Cluster, context.Context) (*report.Re
 	cmd.Flags().SortFlags = false
 	s.options.Bind(cmd.Flags())
 	s.cluster.Bind(cmd.Flags())
+	s.cluster.Credentials = credentialFlags(cmd.Flags())
 	return cmd
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/transport"
@@ -78,7 +79,7 @@ func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
 func openDirect(t *testing.T, header ...string) (*heldHost, api.Records_DirectClient) {
 	s, conn := startServer(t)
 	host := &heldHost{}
-	s.Attach(Backend{Host: host})
+	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), header...), time.Minute)
 	t.Cleanup(cancel)
 	stream, err := api.NewRecordsClient(conn).Direct(ctx)

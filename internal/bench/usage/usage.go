@@ -106,6 +106,7 @@ const (
 type Remote struct {
 	// URLs are the nodes' HTTP roots.
 	URLs []string
+	Web  *http.Client
 
 	last map[string]Reading
 	cpu  float64
@@ -121,7 +122,7 @@ func (m *Remote) Read() (total Reading) {
 	for first := range scrapers {
 		wg.Go(func() {
 			for i := first; i < len(m.URLs); i += scrapers {
-				metrics := Scrape(m.URLs[i])
+				metrics := Scrape(m.Web, m.URLs[i])
 				readings[i] = Reading{CPU: metrics["process_cpu_seconds_total"], RSS: int64(metrics["process_resident_memory_bytes"])}
 			}
 		})
@@ -140,14 +141,14 @@ func (m *Remote) Read() (total Reading) {
 }
 
 // Scrape returns a node's metrics, each summed over its labels, or nothing if the node is silent.
-func Scrape(url string) map[string]float64 {
+func Scrape(web *http.Client, url string) map[string]float64 {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
 	if err != nil {
 		return nil
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := web.Do(req)
 	if err != nil {
 		return nil
 	}

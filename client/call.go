@@ -20,8 +20,8 @@ const (
 	// which a shard remembers its result.
 	maxDuration = 3 * time.Minute
 	// maxMargin is how much sooner than the caller a shard gives up, so that its
-	// reason arrives in time.
-	maxMargin = 100 * time.Millisecond
+	// reason arrives in time, also from a busy node. A short call spares a fifth.
+	maxMargin = 500 * time.Millisecond
 	// slowAfter is when a call doubts a leader that is alive: it may be cut off
 	// from the other replicas, though not from us.
 	slowAfter = 150 * time.Millisecond

@@ -20,7 +20,7 @@ import (
 )
 
 // Records from this id on are written all the time, and those below only to plant drift.
-const firstBusy, records = 100, 3000
+const firstBusy, loaded = 100, 3000
 
 type planter struct {
 	shell
@@ -85,7 +85,7 @@ func newPlanter(t *testing.T) *planter {
 	p.ok("index create items by_shop --partition shop --include price --shards 3", ``)
 	p.ok("index create items by_code --partition code --unique --shards 2", ``)
 	// Shop 0 has entries from before it was spread, and from after.
-	for _, ids := range [][2]int{{0, records / 2}, {records / 2, records}} {
+	for _, ids := range [][2]int{{0, loaded / 2}, {loaded / 2, loaded}} {
 		if err := quillmart.Each(t.Context(), int64(ids[1]-ids[0]), func(ctx context.Context, n int64) error {
 			id := ids[0] + int(n)
 			_, err := p.items.Put(ctx, item(id, id%5, 5, fmt.Sprint(id)))
@@ -170,7 +170,7 @@ func (p *planter) wantDrift(index string, repair bool, want ...string) {
 	for _, d := range verdict.Drift {
 		got = append(got, fmt.Sprint(d.Kind, " ", d.Key.ID))
 	}
-	if slices.Sort(got); !slices.Equal(got, want) || min(verdict.Entries, verdict.Records) < records-100 {
+	if slices.Sort(got); !slices.Equal(got, want) || min(verdict.Entries, verdict.Records) < loaded-100 {
 		p.Fatalf("verifying %s: want %v, got %s", index, want, out)
 	}
 }

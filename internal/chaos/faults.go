@@ -35,7 +35,7 @@ var faults = []fault{
 // Failpoints are the steps at which a node may be told to die or stall. At
 // index-feed it is told to hold indexing back instead.
 var Failpoints = []string{
-	"claim-sending", "intent-placed", "claim-granted", "commit-proposed", "commit-applied",
+	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-feed",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed",
 }

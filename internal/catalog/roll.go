@@ -136,7 +136,7 @@ func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
 		return false, !r.heard.up(beat.Node)
 	case !sameRun && beat.Run == c.formerRun && r.heard.up(beat.Node):
 		return false, true
-	case !beat.Whole && !(sameRun && beat.Sequence == c.sequence+1 && r.heard.up(beat.Node)):
+	case !beat.Whole && (!sameRun || beat.Sequence != c.sequence+1 || !r.heard.up(beat.Node)):
 		return false, true
 	}
 	if !sameRun {

@@ -21,6 +21,8 @@ import (
 const (
 	// A replica is caught up if it is within so many entries of the leader.
 	caughtUpEntries = 32
+	// On a busy shard that comes and goes, so it is reported healthy for a while after.
+	healthyFor = time.Second
 	// A node gets leadership back once it has been up for this long.
 	settleTime = 2 * time.Second
 )
@@ -185,7 +187,7 @@ func (r *replica) report() *wire.Report {
 	}
 	report, group := &wire.Report{Shard: r.shard, Term: t.number}, r.applied.Group
 	for _, v := range group.Voters {
-		if t.caughtUp(v.Replica) {
+		if t.caughtUp(v.Replica) || t.alive(v.Replica) && t.Now() < t.follower(v.Replica).healthyUntil {
 			report.HealthyReplicas++
 		}
 	}

@@ -59,6 +59,7 @@ type follower struct {
 	tracker.Progress // as of the last tick
 	stalled          bool
 	confirmed        uint64 // the last round that it acknowledged
+	healthyUntil     time.Duration
 }
 
 func (r *replica) beginTerm() {
@@ -203,6 +204,9 @@ func (t *term) tick(now time.Duration) {
 			}
 		}
 		f.Progress, f.stalled = p, p.Match < last
+		if t.caughtUp(id) {
+			f.healthyUntil = now + healthyFor
+		}
 	})
 	r.log.Release(needed)
 

@@ -106,10 +106,9 @@ function drawTiles() {
 }
 
 function tile(title, tone, unit, format, pick) {
-  const values = traffic.map(pick);
+  const values = (traffic.length > 1 ? traffic : [traffic[0], traffic[0]]).map(pick);
   const top = Math.max(...values) * 1.15 || 1;
-  const last = Math.max(values.length - 1, 1);
-  const points = values.map((v, i) => `${(100 * i) / last},${40 - (39 * v) / top - 1}`).join(' ');
+  const points = values.map((v, i) => `${(100 * i) / (values.length - 1)},${40 - (39 * v) / top - 1}`).join(' ');
   const now = values.at(-1);
   return el('div', { className: `card tile ${tone}` },
     el('h3', {}, title), el('b', {}, now === null ? '–' : format(now)), el('small', {}, now !== null && unit),

@@ -9,6 +9,7 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://localhost:7101
+security: [{}, {apiKey: []}]
 
 paths:
   /v1/tables/{table}/put:
@@ -141,6 +142,9 @@ paths:
         default: *error
 
 components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer, description: Only if the cluster has API keys.}
+
   parameters:
     table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: orders}
     index: {name: index, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: open}

@@ -27,6 +27,14 @@ func (f *failing) Write(context.Context, *api.WriteRequest) (*api.WriteReply, er
 	return nil, f.err
 }
 
+func (f *failing) Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error) {
+	return nil, f.err
+}
+
+func (f *failing) Catalog(context.Context) (*api.Delta, error) {
+	return &api.Delta{Version: 1, Tables: []*api.Table{{Id: 1, Name: "known"}}}, f.err
+}
+
 func (f *failing) Query(ctx context.Context, _ *api.QueryRequest) (*api.QueryReply, error) {
 	deadline, _ := ctx.Deadline()
 	f.left = time.Until(deadline)
@@ -57,6 +65,17 @@ func TestAStrangeErrorNeverSaysThatNothingWasWritten(t *testing.T) {
 	for _, err := range []error{errors.New("strange"), &api.Error{Code: 99}} {
 		if w := post(&failing{err: err}, putPath, `{"record":{}}`); w.Code != 504 {
 			t.Errorf("%v: got %d %s", err, w.Code, w.Body)
+		}
+	}
+}
+
+func TestNothingIsDeniedWhileTheCatalogIsDown(t *testing.T) {
+	handler := New(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")})
+	for request, want := range map[string]int{"GET known": 200, "GET other": 503, "DELETE known": 504} {
+		method, table, _ := strings.Cut(request, " ")
+		w := httptest.NewRecorder()
+		if handler.ServeHTTP(w, httptest.NewRequest(method, "/v1/tables/"+table, nil)); w.Code != want {
+			t.Errorf("%s: got %d %s", request, w.Code, w.Body)
 		}
 	}
 }

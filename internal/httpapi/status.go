@@ -8,10 +8,7 @@ import (
 )
 
 func (s server) status(ctx context.Context, _ target, _ common) (describe.Status, error) {
-	view, err := s.view(ctx)
-	if err != nil {
-		return describe.Status{}, err
-	}
+	view, _ := s.view(ctx) // only for names; the status says if the catalog is down
 	status, err := s.backend.Status(ctx, &api.StatusRequest{})
 	if err != nil {
 		return describe.Status{}, err

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,10 +52,15 @@ func (s server) dropTable(ctx context.Context, t target, _ common) (done, error)
 }
 
 func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) {
-	if _, err := s.backend.Alter(ctx, req); err != nil {
-		return done{}, public(err, api.Error_OUTCOME_UNKNOWN)
+	_, err := s.backend.Alter(ctx, req)
+	if err == nil {
+		return done{}, nil
 	}
-	return done{}, nil
+	// A catalog that did not answer in time may still have logged the change.
+	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE {
+		return done{}, api.Errorf(api.Error_OUTCOME_UNKNOWN, "the change may or may not take effect, and is safe to send again: %s", e.Message)
+	}
+	return done{}, err
 }
 
 func (s server) getTable(ctx context.Context, t target, _ common) (describe.Table, error) {
@@ -67,7 +73,7 @@ func (s server) getTable(ctx context.Context, t target, _ common) (describe.Tabl
 
 func (s server) listTables(ctx context.Context, _ target, _ common) (reply tablesReply, err error) {
 	view, err := s.view(ctx)
-	if err != nil {
+	if view.Version == 0 {
 		return reply, err
 	}
 	for _, table := range view.Tables() {
@@ -80,27 +86,25 @@ func (s server) listTables(ctx context.Context, _ target, _ common) (reply table
 
 func (s server) table(ctx context.Context, t target) (*api.Table, error) {
 	view, err := s.view(ctx)
-	if err != nil {
-		return nil, err
-	}
 	if table := view.TableNamed(t.table); table != nil {
 		return table, nil
+	}
+	if err != nil {
+		return nil, err // an old copy cannot show that there is none
 	}
 	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", t.table)
 }
 
 // view returns the catalog as it is now, so that a change made through one
 // node shows at once on every other. If that takes more than half the time
-// left, the catalog is probably down, and this node's copy has to do.
+// left, the catalog is probably down, and the error comes with this node's copy,
+// which may be empty.
 func (s server) view(ctx context.Context) (*topology.View, error) {
 	deadline, _ := ctx.Deadline()
 	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 	defer cancel()
 	whole, err := s.backend.Catalog(ctx)
-	if whole.GetVersion() == 0 {
-		return &topology.View{}, err
-	}
-	return new(topology.View).Apply(whole), nil
+	return new(topology.View).Apply(cmp.Or(whole, &api.Delta{})), err
 }
 
 // created passes on the description of something just created. Failing to

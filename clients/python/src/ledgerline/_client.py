@@ -54,10 +54,12 @@ class Client:
         *,
         timeout: float = 5.0,
         tls: ssl.SSLContext | None = None,
-        headers: Mapping[str, str] | None = None,
+        api_key: str | None = None,
     ) -> None:
+        if api_key and not tls:
+            raise ValueError("an API key is sent only over TLS: pass tls=ssl.create_default_context(cafile=...)")
         self.timeout = timeout
-        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls, headers or {})
+        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls, api_key)
 
     def __enter__(self) -> Client:
         return self

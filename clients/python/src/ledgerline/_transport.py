@@ -21,10 +21,12 @@ _MAX_IDLE_CONNECTIONS = 16
 
 
 class Transport:
-    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None, headers: Mapping[str, str]) -> None:
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None, api_key: str | None) -> None:
         self._addresses = list(addresses)
         self._tls = tls
-        self._headers = {"Content-Type": "application/json", **headers}
+        self._headers = {"Content-Type": "application/json"}
+        if api_key:
+            self._headers["Authorization"] = "Bearer " + api_key
         self._idle: dict[str, deque[http.client.HTTPConnection]] = {a: deque() for a in addresses}
         self._node = random.randrange(len(addresses))
 

@@ -90,7 +90,6 @@ func (r *remote) watchBuild(ctx context.Context, tableName, name string) error {
 			r.say("Index %s/%s is ready, after %s.", tableName, name, time.Since(began).Round(10*time.Millisecond))
 		} else if len(index.Duplicates) > 0 {
 			r.duplicates(index.Duplicates)
-			r.say("\nMend these records, and create the index again.")
 		}
 	}))
 }

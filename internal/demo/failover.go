@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/quillmart"
 )
@@ -63,10 +64,25 @@ func (t *tour) failover(ctx context.Context) error {
 		return fmt.Errorf("reading back an acknowledged order: %w", err)
 	}
 	t.good("Read all %s orders back from the two nodes that are left", count)
+	return t.revive(ctx, node.Name)
+}
+
+func (t *tour) revive(ctx context.Context, name string) error {
+	began := time.Now()
 	if err := t.cluster.Restart(victim); err != nil {
 		return err
 	}
-	t.good("Started %s again; it catches up by itself", node.Name)
+	for ; time.Since(began) < timeout; time.Sleep(50 * time.Millisecond) {
+		status, err := t.client.Status(ctx, &api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if len(status.Problems) == 0 {
+			t.good("Started %s again, and all is well after %s", name, took(time.Since(began)))
+			return nil
+		}
+	}
+	t.say("Started %s again. It is still catching up.", name)
 	return nil
 }
 

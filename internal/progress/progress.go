@@ -46,11 +46,14 @@ func (b *Bar) Set(done, total int64) {
 	} else {
 		total = max(total, done)
 	}
-	// A bar that is full never moves again, though an estimated total may rise.
-	if b.bar == nil || b.bar.GetMax64() != total && (b.bar.GetMax64() < 0 || b.bar.IsFinished()) {
+	// A bar that is full never moves again, so more work needs a new one.
+	switch {
+	case b.bar == nil, done < total && (b.bar.GetMax64() < 0 || b.bar.IsFinished()):
 		b.Clear()
 		b.bar = progressbar.NewOptions64(total, b.options()...)
-	} else if total > 0 && total != b.bar.GetMax64() {
+	case b.bar.IsFinished():
+		return
+	case total > 0 && total != b.bar.GetMax64():
 		b.bar.ChangeMax64(total)
 	}
 	_ = b.bar.Set64(done)

@@ -166,7 +166,7 @@ func TestDemo(t *testing.T) {
 	scratch := t.TempDir()
 	demo.Env = append(os.Environ(), "TMPDIR="+scratch)
 	out, err := demo.CombinedOutput()
-	if err != nil || !regexp.MustCompile(`(?s)duplicate: .*none failed.*curl http`).Match(out) {
+	if err != nil || !regexp.MustCompile(`(?s)duplicate: .*none failed.*Started n2 again.*curl http`).Match(out) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {

@@ -113,8 +113,8 @@ func (p *planter) keepWriting() {
 		writers.Go(func() {
 			for p.Context().Err() == nil {
 				p.pause.RLock()
-				id, err := firstBusy+rand.N(50), error(nil)
-				if rand.N(3) == 0 {
+				var err error
+				if id := firstBusy + rand.N(50); rand.N(3) == 0 {
 					_, err = p.items.Delete(p.Context(), client.Fields{"id": id})
 				} else {
 					_, err = p.items.Put(p.Context(), item(id, rand.N(2), rand.N(2), fmt.Sprint("busy", rand.N(200))))

@@ -35,3 +35,11 @@ func (e *Error) Is(target error) bool {
 	t, ok := target.(*Error)
 	return ok && t.Message == "" && t.Code == e.GetCode()
 }
+
+// InDoubt is how a refusal is told to someone who may have sent an earlier try
+// of the write, unless the shard has logged it: it says nothing of that try.
+func (e *Error) InDoubt() *Error {
+	doubt := Errorf(Error_OUTCOME_UNKNOWN, "the write may or may not take effect; retry it under the same request id: %s", e.Message)
+	doubt.RetryAfterMs = e.RetryAfterMs
+	return doubt
+}

@@ -101,9 +101,7 @@ func (k *call) do(ctx context.Context, locate locator) (*api.DirectReply, error)
 	// A request that is bad in itself was just as bad in the caller's earlier tries.
 	malformed := k.route == nil && err.Code == api.Error_INVALID
 	if k.request.Write != nil && (k.uncertain() || retry && !malformed) && !err.Logged && err.Code != api.Error_OUTCOME_UNKNOWN {
-		retryAfter := err.RetryAfterMs
-		err = api.Errorf(api.Error_OUTCOME_UNKNOWN, "the write may or may not take effect; retry it under the same request id: %s", err.Message)
-		err.RetryAfterMs = retryAfter
+		err = err.InDoubt()
 	}
 	return nil, withCause(ctx, err)
 }

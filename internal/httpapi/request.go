@@ -104,6 +104,14 @@ func decode(r *http.Request, into any) error {
 	return explain(json.Unmarshal(text, into, strictly))
 }
 
+// IsRetry reads the body of a request that will not be served, to learn whether it retries a write.
+func IsRetry(r *http.Request) bool {
+	var body struct {
+		Retry bool `json:"retry"`
+	}
+	return json.UnmarshalRead(io.LimitReader(r.Body, maxBodyBytes), &body) == nil && body.Retry
+}
+
 // A null field is an absent one, but a null in a list must not pass for "".
 var strictly = json.JoinOptions(
 	json.RejectUnknownMembers(true),

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -100,7 +101,7 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
 	desc := *service
 	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i, m := range service.Methods {
-		desc.Methods[i].Handler = r.unary(m.Handler)
+		desc.Methods[i].Handler = r.unary(m.Handler, "/"+service.ServiceName+"/"+m.MethodName == api.Records_Write_FullMethodName)
 	}
 	for i, m := range service.Streams {
 		desc.Streams[i].Handler = r.streaming(m.Handler)
@@ -108,19 +109,34 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
 	r.grpc.RegisterService(&desc, impl)
 }
 
-func (r registrar) unary(handler grpc.MethodHandler) grpc.MethodHandler {
+func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHandler {
 	return func(impl any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		ctx, err := r.enter(ctx)
-		if err != nil {
-			return nil, rpc.ToStatus(err)
+		if err == nil {
+			if full := r.admit(); full != nil {
+				err = full
+			}
 		}
-		if err := r.admit(); err != nil {
-			return nil, rpc.ToStatus(err)
+		if err != nil {
+			return nil, rpc.ToStatus(turnAway(err, func() bool {
+				var write api.WriteRequest
+				return writes && (decode(receive, &write) != nil || write.Retry)
+			}))
 		}
 		defer r.leave()
 		reply, err := handler(impl, ctx, func(req any) error { return decode(receive, req) }, nil)
 		return reply, rpc.ToStatus(err)
 	}
+}
+
+// turnAway words a refusal at the door. One that invites another try must not
+// tell the retry of a write that nothing was written: an earlier try may have been.
+func turnAway(err error, isRetry func() bool) error {
+	e, _ := errors.AsType[*api.Error](err)
+	if (e.GetCode() == api.Error_UNAVAILABLE || e.GetCode() == api.Error_OVERLOADED) && isRetry() {
+		return e.InDoubt()
+	}
+	return err
 }
 
 func (r registrar) streaming(handler grpc.StreamHandler) grpc.StreamHandler {
@@ -161,13 +177,14 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 			secret = bearerSecret(r.Header.Get("Authorization"))
 		}
 		ctx := s.withCaller(r.Context(), certs.RoleOf(r.TLS), secret)
+		isRetry := func() bool { return httpapi.IsRetry(r) }
 		if _, _, err := s.authorize(ctx, access.AllTables, right); err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline: give an API key as the password"`)
-			httpapi.Refuse(w, err)
+			httpapi.Refuse(w, turnAway(err, isRetry))
 			return
 		}
 		if err := s.admit(); err != nil {
-			httpapi.Refuse(w, err)
+			httpapi.Refuse(w, turnAway(err, isRetry))
 			return
 		}
 		defer s.leave()

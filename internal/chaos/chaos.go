@@ -37,6 +37,8 @@ type Config struct {
 	Nodes int
 	// Binary runs the nodes; by default, this process's own.
 	Binary string
+	// NodeFlags are added to each node's.
+	NodeFlags []string
 	// Failpoints says that Binary was built with them.
 	Failpoints bool
 	// Faults names those to draw from; by default, all.

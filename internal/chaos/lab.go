@@ -66,11 +66,11 @@ func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *La
 func (lab *Lab) flags(i int) []string {
 	proxy, err := lab.Network.Proxy(i)
 	lab.complain(err)
-	return []string{
+	return append([]string{
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
 		// About a fifth of the mix adds an open order to the index by status.
 		"--hot-rate", fmt.Sprint(max(10, lab.cfg.Workload.Rate/7)),
-	}
+	}, lab.cfg.NodeFlags...)
 }
 
 // close stops everything, and returns what went wrong with the nodes themselves.

@@ -7,8 +7,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/history"
@@ -35,7 +36,7 @@ func Whole(status *api.StatusReply) error {
 
 // Settle waits until the cluster is whole, and the run's indexes are ready and
 // current and hold no intent. It returns those indexes.
-func (w *Workload) Settle(ctx context.Context) (indexes []history.Index, err error) {
+func (w *Workload) Settle(ctx context.Context) (indexes []*api.IndexStatusReply, err error) {
 	err = Await(ctx, func(ctx context.Context) error {
 		status, err := w.Admin().Status(ctx, &api.StatusRequest{})
 		if err != nil {
@@ -52,7 +53,7 @@ func (w *Workload) Settle(ctx context.Context) (indexes []history.Index, err err
 			if x.Index.State != api.Index_READY || x.LagMs == nil || int64(x.GetLagMs()) > healthyLag.Milliseconds() || x.Intents > 0 {
 				return fmt.Errorf("index %s is %v, with %d intents and a lag of %d ms (known: %t)", x.Index.Name, x.Index.State, x.Intents, x.GetLagMs(), x.LagMs != nil)
 			}
-			indexes = append(indexes, history.Definition(x.Table, x.Index.Name, x.Index.Definition))
+			indexes = append(indexes, x)
 		}
 		if len(status.Problems) > 0 {
 			return errors.New(strings.Join(status.Problems, " "))
@@ -83,29 +84,43 @@ func (w *Workload) Audit(ctx context.Context) error {
 		return fmt.Errorf("the cluster did not stay settled: %w", err)
 	}
 	scans := map[string]*history.Op{w.Accounts: auditor.Scan(w.Accounts, 1000), w.Orders: auditor.Scan(w.Orders, 1000)}
-	var queries []*api.QueryRequest
+	var work errgroup.Group
+	work.SetLimit(auditors)
 	for _, x := range indexes {
-		for _, match := range values(x, scans[x.Table].Rows) {
-			queries = append(queries, &api.QueryRequest{Table: x.Table, Index: x.Name, Match: match.Encode(), Limit: 500})
+		for n, match := range values(x.Index.Definition, scans[x.Table].Rows) {
+			own := *auditor
+			own.Name += fmt.Sprint(n)
+			work.Go(func() error {
+				own.Pages(&api.QueryRequest{Table: x.Table, Index: x.Index.Name, Match: match.Encode(), Limit: 500})
+				return nil
+			})
+		}
+		for _, r := range x.Index.Ranges {
+			work.Go(func() error { return w.verify(ctx, x, r.Shard) })
 		}
 	}
-	var wg sync.WaitGroup
-	for i := range auditors {
-		own := *auditor
-		own.Name += fmt.Sprint(i)
-		wg.Go(func() {
-			for n := i; n < len(queries) && ctx.Err() == nil; n += auditors {
-				own.Pages(queries[n])
-			}
-		})
+	return work.Wait()
+}
+
+// verify asks the store itself for what no query can show: entries that are
+// left over, but hidden by a check on read.
+func (w *Workload) verify(ctx context.Context, x *api.IndexStatusReply, shard uint32) error {
+	for req := (&api.VerifyRequest{Table: x.Table, Build: x.Index.Build, Shard: shard}); ; {
+		step, cancel := context.WithTimeout(ctx, patience)
+		reply, err := w.Admin().Verify(step, req)
+		cancel()
+		if err != nil || len(reply.Drift) > 0 {
+			return fmt.Errorf("verify shard %d of %s: drift %v, error %v", shard, x.Index.Name, reply.GetDrift(), err)
+		}
+		if req.Cursor = reply.Cursor; len(req.Cursor) == 0 {
+			return nil
+		}
 	}
-	wg.Wait()
-	return nil
 }
 
 // values returns the values that rows have in an index, whether or not they meet
 // its condition, and all those that rows are likely to have had and left.
-func values(x history.Index, rows []history.Row) []record {
+func values(x *api.IndexDefinition, rows []history.Row) []record {
 	all := map[string]record{}
 	add := func(r record) {
 		if match := r.Pick(x.Partition...); len(match) == len(x.Partition) {

@@ -27,7 +27,11 @@ With the main job's 380 shards, in the planner's tests:
 | 900, 3 | 1 for 1 | 2 for 1 |
 
 At 900 nodes, placing 270 shards takes 12 ms and finding nothing to do takes 0.7 ms, once a second (one Xeon core). In
-the catalog's tests 900 idle nodes send it 990 heartbeats a second, of 23 bytes with the reply.
+the catalog's tests 900 idle nodes send it 990 heartbeats a second, of 23 bytes with the reply, and its leader's tick
+takes 0.2 ms, 20 times a second.
+
+On real processes (9 nodes in 3 zones, 230,000 records, 3,000 operations a second, on a crowded machine), a tenth node
+had its 96 replicas after 11 s. A killed node's 138 were rebuilt within 5 s of its being declared away.
 
 ## What went wrong
 

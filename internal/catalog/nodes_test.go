@@ -250,3 +250,13 @@ func TestStatusWithoutTheCatalogSaysWhoIsAwaited(t *testing.T) {
 		t.Errorf("waiting for %v, with problems %q", got, status.Problems)
 	}
 }
+
+func BenchmarkLeadersTickAt900Nodes(b *testing.B) {
+	w := newWorld(b, 900)
+	w.do(w.createTable("orders", 400))
+	w.do(w.createIndex(false))
+	w.run(2 * time.Second)
+	for b.Loop() {
+		w.leader.Tick()
+	}
+}

@@ -24,7 +24,7 @@ const awayAfter = 20 * time.Second
 // shards are only their reports, which do as the catalog says unless a test
 // alters them.
 type world struct {
-	*testing.T
+	testing.TB
 	now    time.Duration
 	rng    *rand.Rand
 	events []event
@@ -49,8 +49,8 @@ type event struct {
 	do func()
 }
 
-func newWorld(t *testing.T, nodes int) *world {
-	w := &world{T: t, rng: rand.New(rand.NewPCG(1, 2)), space: memkv.New().Space(1)}
+func newWorld(t testing.TB, nodes int) *world {
+	w := &world{TB: t, rng: rand.New(rand.NewPCG(1, 2)), space: memkv.New().Space(1)}
 	w.tamper = func(*api.Shard, *wire.Report) {}
 	w.serve = func(uint32, *wire.Request) *wire.Reply { return unavailable() }
 	var founders []*api.Node

@@ -92,4 +92,17 @@ func (p *ports) release() {
 	p.held = nil
 }
 
+// FreeAddresses reserves loopback addresses for nodes that the caller runs itself.
+func FreeAddresses(count int) (addresses []string, release func(), err error) {
+	var p ports
+	for i := range count {
+		if err := p.takeNext(); err != nil {
+			p.release()
+			return nil, nil, err
+		}
+		addresses = append(addresses, loopback(p.first[i]))
+	}
+	return addresses, p.release, nil
+}
+
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }

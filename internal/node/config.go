@@ -7,6 +7,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerline/ledgerline/internal/budget"
 )
 
@@ -16,6 +18,8 @@ type Config struct {
 	Name string
 	Zone string
 	Dir  string
+	// FS, unless nil, holds the log and the data in place of the real disk, for tests.
+	FS vfs.FS
 
 	// Listen and HTTP are the addresses to bind. Others reach them at Advertise
 	// and AdvertiseHTTP, which by default are the same.

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -39,13 +38,13 @@ func (n *node) live(ctx context.Context) (err error) {
 		return err
 	}
 	retain := cmp.Or(n.LogRetainBytes, budget.Log(n.MemoryBytes))
-	logs, err := raftlog.Open(raftlog.Config{FS: vfs.Default, Dir: n.folder.LogDir(), RetainBytes: retain})
+	logs, err := raftlog.Open(raftlog.Config{FS: n.FS, Dir: n.folder.LogDir(), RetainBytes: retain})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
-		FS: vfs.Default, Dir: n.folder.DataDir(), MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
+		FS: n.FS, Dir: n.folder.DataDir(), MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,124 @@
+package durability
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// The nodes n1, n2 and n3.
+const (
+	a = iota
+	b
+	c
+)
+
+// A lab is a cluster of real processes, with a ledger in it.
+type lab struct {
+	*ledger
+	*local.Cluster
+}
+
+func newLab(t *testing.T, nodes, noteBytes int, flags ...string) *lab {
+	t.Helper()
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: nodes, Args: func(int) []string { return flags }})
+	l := &lab{newLedger(t, cluster.Addresses(), noteBytes), cluster}
+	l.write(30)
+	return l
+}
+
+// restart starts nodes together.
+func (l *lab) restart(nodes ...int) {
+	l.t.Helper()
+	errs := make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, node := range nodes {
+		wg.Go(func() { errs[i] = l.Restart(node) })
+	}
+	wg.Wait()
+	must(l.t, errors.Join(errs...))
+}
+
+func (l *lab) kill(nodes ...int) {
+	for _, node := range nodes {
+		l.Kill(node)
+	}
+}
+
+func (l *lab) wipe(node int) { must(l.t, os.RemoveAll(l.Nodes()[node].Dir)) }
+
+// backUp copies a node's disk as it is, and returns the function that puts the copy back.
+func (l *lab) backUp(node int) (restore func()) {
+	dir := l.Nodes()[node].Dir
+	var backup string
+	// A file may still be renamed just after its process was frozen.
+	eventually(l.t, func() error {
+		backup = l.t.TempDir()
+		return os.CopyFS(backup, os.DirFS(dir))
+	})
+	return func() {
+		l.wipe(node)
+		must(l.t, os.CopyFS(dir, os.DirFS(backup)))
+	}
+}
+
+// recovers checks that all is well again, and that it is not thanks to one node alone.
+func (l *lab) recovers(without int) {
+	l.t.Helper()
+	l.awaitStatus(healthy)
+	l.verify()
+	l.Kill(without)
+	l.write(30)
+	l.verify()
+}
+
+// awaitExit waits until a node has stopped by itself, with a message.
+func (l *lab) awaitExit(node int, message string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		log, err := os.ReadFile(l.Nodes()[node].Log)
+		if err == nil && (l.Running(node) || !strings.Contains(string(log), message)) {
+			return fmt.Errorf("node %d has not stopped with %q", node+1, message)
+		}
+		return err
+	})
+}
+
+func (l *lab) awaitSnapshot(node int) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		reply, err := http.Get("http://" + l.Nodes()[node].HTTP + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		text, err := io.ReadAll(reply.Body)
+		_, count, found := strings.Cut(string(text), "\nledgerline_snapshots_installed_total ")
+		if !found || strings.HasPrefix(count, "0\n") {
+			return errors.Join(err, errors.New("no snapshot has been installed"))
+		}
+		return nil
+	})
+}
+
+// holds is met when the shards have settled, with a node's replicas within bounds.
+func holds(name string, least, most uint32) func(*api.StatusReply) error {
+	return func(status *api.StatusReply) error {
+		for _, n := range status.Nodes {
+			if n.Node.Name == name && n.Replicas >= least && n.Replicas <= most {
+				return settled(status)
+			}
+		}
+		return fmt.Errorf("%s does not hold %d to %d replicas: %v", name, least, most, status.Nodes)
+	}
+}

@@ -1,0 +1,124 @@
+package durability
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// longEnough is many times what a cluster needs to elect leaders and answer, if it is going to.
+const longEnough = 3 * time.Second
+
+func copyRunning(l *lab) (restore func()) {
+	l.Freeze(a)
+	defer l.Thaw(a)
+	return l.backUp(a)
+}
+
+func copyStopped(l *lab) (restore func()) {
+	l.Terminate(a)
+	defer l.restart(a)
+	return l.backUp(a)
+}
+
+func empty(l *lab) (restore func()) { return func() { l.wipe(a) } }
+
+// A and B commit while C is down. Then A forgets, and returns with C: a majority
+// that knows nothing of those writes.
+func TestAMajorityThatForgotDeniesNothing(t *testing.T) {
+	for name, variant := range map[string]struct {
+		copy           func(*lab) (restore func())
+		afterC, frozen bool
+	}{
+		"copied running, before C went down": {copy: copyRunning},
+		"copied stopped, before C went down": {copy: copyStopped},
+		"copied running, after C went down":  {copy: copyRunning, afterC: true},
+		"copied stopped, after C went down":  {copy: copyStopped, afterC: true},
+		"empty":                              {copy: empty},
+		// C's last memory of A fits the copy exactly, but C has slept since.
+		"copied running, after C froze": {copy: copyRunning, afterC: true, frozen: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 3, 100)
+			l.load(writePause)
+			down, up := l.Kill, func() { l.restart(a, c) }
+			if variant.frozen {
+				down, up = l.Freeze, func() { l.restart(a); l.Thaw(c) }
+			}
+			if variant.afterC {
+				down(c)
+			}
+			restore := variant.copy(l)
+			l.write(30)
+			down(c)
+			l.write(60)
+			l.kill(a, b)
+
+			restore()
+			up()
+			l.probe(longEnough)
+			l.awaitStatus(waitingFor("n2"))
+
+			l.restart(b)
+			l.recovers(b)
+		})
+	}
+}
+
+// The other two stay up, and their leaders count on entries that the disk no longer has.
+func TestOneNodeThatForgotCatchesUpAlone(t *testing.T) {
+	for name, backUp := range map[string]func(*lab) func(){"old": copyRunning, "empty": empty} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 3, 100)
+			l.load(writePause)
+			restore := backUp(l)
+			l.write(100)
+			l.Kill(a)
+			restore()
+			l.restart(a)
+			l.verify()
+			l.recovers(b)
+		})
+	}
+}
+
+func TestWithOneNodeGoneTheOthersCanRestart(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.load(writePause)
+	l.Kill(c)
+	for _, stop := range []func(int){l.Kill, l.Terminate} {
+		for _, node := range []int{a, b} {
+			l.write(30)
+			stop(node)
+			l.restart(node)
+			l.verify()
+		}
+	}
+	l.write(30)
+}
+
+func TestWhereNobodyCanVouchTheOperatorDecides(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.load(writePause)
+	l.Kill(c)
+	l.write(30)
+	l.kill(a, b)
+
+	l.restart(a, b)
+	l.awaitStatus(waitingFor("n3"))
+	if found := l.probe(longEnough); found > 0 {
+		t.Fatalf("%d reads were answered from disks that nobody vouches for", found)
+	}
+
+	reply, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Node: "n3"})
+	if err != nil || reply.NodesTold != 2 {
+		t.Fatalf("giving up: %v, %v", reply, err)
+	}
+	l.write(30)
+	l.verify()
+
+	// The operator was wrong, and no harm comes of it.
+	l.restart(c)
+	l.recovers(a)
+}

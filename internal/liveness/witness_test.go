@@ -1,0 +1,54 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// lastBeat keeps the last beat that a monitor sent.
+type lastBeat struct{ beat *wire.Beat }
+
+func (l *lastBeat) Send(_ uint32, beat *wire.Beat)     { l.beat = beat }
+func (l *lastBeat) Changed(uint32, Peer)               {}
+func (l *lastBeat) Vouched(uint64)                     {}
+func (l *lastBeat) Save(_ *wire.NodeMeta, done func()) { done() }
+
+func TestAWitnessForgetsWhatAPauseMayHaveOutdated(t *testing.T) {
+	const peer, oldRun, newRun = 2, 20, 21
+	for _, c := range []struct {
+		name            string
+		wasDown, ticked bool
+		pause           time.Duration
+		testifies       bool
+	}{
+		{name: "no pause", pause: Interval, testifies: true},
+		{name: "long enough for the others to go on", pause: DefaultSilence, ticked: true},
+		{name: "the new run is heard before the pause is noticed", pause: DefaultSilence},
+		{name: "a short one while the peer is down", pause: DefaultSilence, wasDown: true, ticked: true, testifies: true},
+		{name: "long enough for the peer to come and go", pause: time.Second, wasDown: true, ticked: true},
+	} {
+		var sent lastBeat
+		m := New(&sent, 10, &wire.NodeMeta{}, DefaultSilence, 0)
+		m.Watch([]uint32{peer}, 0)
+		m.Heard(peer, &wire.Beat{Run: oldRun, Generation: 7, Hearing: true}, 0)
+		if c.wasDown {
+			m.Disconnected(peer, 0)
+		}
+		now := c.pause
+		if c.ticked {
+			m.Tick(now)
+		}
+		for end := now + time.Second; now < end; now += Interval / 2 {
+			m.Heard(peer, &wire.Beat{Run: newRun, Generation: 8, Hearing: true}, now)
+			m.Tick(now)
+			if sent.beat.WitnessedRun == oldRun && !c.testifies {
+				t.Fatalf("%s: it testifies", c.name)
+			}
+		}
+		if c.testifies && sent.beat.WitnessedRun != oldRun {
+			t.Errorf("%s: it does not testify", c.name)
+		}
+	}
+}

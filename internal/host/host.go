@@ -219,7 +219,7 @@ func (h *Host) GiveUp(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.GiveUp(node, h.cfg.Clock.Now()) })
 }
 
-// HandOver returns once this node leads no shard, or the context ends.
+// HandOver returns once this node leads no shard that another could, or the context ends.
 func (h *Host) HandOver(ctx context.Context) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Stop(h.cfg.Clock.Now()) })
 	for _, w := range h.workers {
@@ -227,8 +227,10 @@ func (h *Host) HandOver(ctx context.Context) {
 	}
 	for leads := true; leads && ctx.Err() == nil; {
 		time.Sleep(reportInterval)
-		reports, _ := h.Reports()
-		leads = slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Term != 0 && r.HealthyReplicas > 1 })
+		leads = slices.ContainsFunc(h.workers, func(w *worker) bool {
+			s := w.status.Load()
+			return s != nil && s.canHandOver
+		})
 	}
 }
 

@@ -34,8 +34,9 @@ type worker struct {
 }
 
 type status struct {
-	reports  []*wire.Report
-	replicas int
+	reports     []*wire.Report
+	replicas    int
+	canHandOver bool
 }
 
 func newWorker(h *Host) *worker {
@@ -54,7 +55,7 @@ func newWorker(h *Host) *worker {
 	})
 	w.lane.Every(reportInterval, func() {
 		reports, replicas := w.replicas.Reports()
-		w.status.Store(&status{reports, replicas})
+		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver()})
 	})
 	return w
 }

@@ -90,7 +90,7 @@ func (m *Monitor) Watch(nodes []uint32, now time.Duration) {
 
 // Tick must be called twice in each Interval.
 func (m *Monitor) Tick(now time.Duration) {
-	if gap := now - m.lastTick; gap > 2*Interval {
+	if gap := now - m.lastTick; gap > breakAfter {
 		m.paused(gap, now)
 	}
 	m.lastTick = now
@@ -167,9 +167,7 @@ func (m *Monitor) paused(gap, now time.Duration) {
 	for _, p := range m.peers {
 		p.heardAt = min(p.heardAt+gap, now)
 	}
-	if gap > breakAfter {
-		m.broken(now)
-	}
+	m.broken(gap, now)
 }
 
 func (m *Monitor) beatAll(now time.Duration) {

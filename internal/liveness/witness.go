@@ -22,8 +22,10 @@ import (
 // up-to-date replica is away at the same time.
 
 const (
-	// A pause this long is a break in a witness's run.
-	breakAfter = 500 * time.Millisecond
+	// A longer pause is a break in a witness's run: it may have hidden generations.
+	breakAfter = 2 * Interval
+	// What queued up during a break is taken to have arrived after this long.
+	distrustFor = 5 * Interval
 	// Objections are awaited for this long after the first witness has vouched.
 	objectionWait = 5 * Interval
 	// A node whose sync takes this long stops beating.
@@ -63,10 +65,14 @@ func (m *Monitor) raiseGeneration(now time.Duration) {
 	})
 }
 
-func (m *Monitor) broken(now time.Duration) {
-	m.disk.trustFrom = now + breakAfter
+// broken forgets what a pause may have outdated. A peer that was down before it
+// cannot have been vouched for, and gone again, in less than objectionWait.
+func (m *Monitor) broken(gap, now time.Duration) {
+	m.disk.trustFrom = now + distrustFor
 	for _, p := range m.peers {
-		p.testimony = testimony{}
+		if !p.Down || p.Since > m.lastTick || gap > objectionWait {
+			p.testimony = testimony{}
+		}
 	}
 }
 

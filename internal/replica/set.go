@@ -160,6 +160,15 @@ func (s *Set) Vouched(run uint64) {
 // Stop makes every replica hand its leadership over.
 func (s *Set) Stop() { s.stopping = true }
 
+// CanHandOver reports whether some replica leads, and has a voter that could take over.
+func (s *Set) CanHandOver() bool {
+	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		return r.term != nil && slices.ContainsFunc(r.applied.Group.Voters, func(v *api.Member) bool {
+			return v.Replica != r.id && !s.Peer(v.Node).Down && !s.Peer(v.Node).Stopping
+		})
+	})
+}
+
 // Tick must be called every shard.TickInterval.
 func (s *Set) Tick() {
 	for _, r := range s.replicas {

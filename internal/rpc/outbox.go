@@ -31,6 +31,12 @@ type Outbox struct {
 // Batch is one or more pieces in a pooled buffer. Sending it with Codec frees it.
 type Batch struct{ data *[]byte }
 
+// Bytes returns the pieces, which are valid until Free.
+func (b Batch) Bytes() []byte { return *b.data }
+
+// Free gives the buffer back.
+func (b Batch) Free() { buffers.Put(b.data) }
+
 // NewOutbox returns an empty outbox, which holds no buffer.
 func NewOutbox() *Outbox { return &Outbox{ready: make(chan struct{}, 1)} }
 
@@ -94,6 +100,6 @@ func (o *Outbox) Take() (Batch, bool) {
 // Discard drops all that is queued.
 func (o *Outbox) Discard() {
 	for b, ok := o.Take(); ok; b, ok = o.Take() {
-		buffers.Put(b.data)
+		b.Free()
 	}
 }

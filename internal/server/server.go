@@ -40,6 +40,7 @@ const (
 	// maxCalls bounds the unary calls and HTTP requests in progress.
 	maxCalls                = 16384
 	maxStreamsPerConnection = 4096
+	maxRequestBytes         = 8 << 20
 	// flowWindow is fixed, which spares the pings that gRPC would size it by.
 	flowWindow       = 16 << 20
 	handshakeTimeout = 10 * time.Second
@@ -91,7 +92,7 @@ func New(cfg Config) *Server {
 	s.grpc = grpc.NewServer(
 		grpc.Creds(rpc.Credentials(cfg.TLS)),
 		grpc.ForceServerCodecV2(rpc.Codec{}),
-		grpc.MaxRecvMsgSize(transport.MaxMessageBytes),
+		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(flowWindow), grpc.StaticConnWindowSize(flowWindow),
 		grpc.SharedWriteBuffer(true),
@@ -103,7 +104,6 @@ func New(cfg Config) *Server {
 	api.RegisterRecordsServer(registrar{s, s.clientsDoor}, records{Server: s})
 	api.RegisterAdminServer(registrar{s, s.clientsDoor}, admin{Server: s})
 	wire.RegisterPeerServer(registrar{s, s.nodesDoor}, peer{Server: s})
-	cfg.Transport.Register(registrar{s, s.nodesDoor})
 	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	grpc_health_v1.RegisterHealthServer(s.grpc, s.health)
 	reflection.Register(s.grpc)
@@ -119,7 +119,7 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = netutil.LimitListener(grpcListener, maxConnections)
+	grpcListener = s.Transport.Divert(netutil.LimitListener(grpcListener, maxConnections), s.TLS)
 	httpListener = netutil.LimitListener(httpListener, maxConnections)
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)

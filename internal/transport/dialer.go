@@ -14,8 +14,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// MaxMessageBytes bounds any one message between nodes.
-const MaxMessageBytes = 64 << 20
+// maxReplyBytes has room for the whole catalog of the largest cluster.
+const maxReplyBytes = 256 << 20
 
 // Dialer makes all of a node's outgoing connections.
 type Dialer struct {
@@ -36,17 +36,20 @@ func (d *Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	tunnel, err := openTunnel(conn, address)
-	if err != nil {
+	if err := openTunnel(conn, address); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("proxy %s: %w", d.Proxy, err)
 	}
-	return tunnel, nil
+	return conn, nil
 }
 
 // Ask makes calls to the node at an address, over a connection of their own.
 func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
-	conn, err := d.connect(address)
+	conn, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithContextDialer(d.Dial),
+		grpc.WithTransportCredentials(rpc.Credentials(d.TLS)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpc.Codec{}), grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+	)
 	if err != nil {
 		return err
 	}
@@ -54,37 +57,35 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 	return calls(wire.NewPeerClient(conn))
 }
 
-func (d *Dialer) connect(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithContextDialer(d.Dial),
-		grpc.WithTransportCredentials(rpc.Credentials(d.TLS)),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpc.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
-		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20),
-		// Little comes back on these connections, and a node may have hundreds.
-		grpc.WithReadBufferSize(512), grpc.WithSharedWriteBuffer(true),
-		grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
-	)
+// openLink makes a connection for frames, which is closed when the context ends.
+func (d *Dialer) openLink(ctx context.Context, address string) (link, error) {
+	conn, err := d.Dial(ctx, address)
+	if err != nil {
+		return link{}, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if _, err := conn.Write([]byte{linkMagic}); err != nil {
+		return link{}, err
+	}
+	if d.TLS == nil {
+		return newLink(conn, ackBufferBytes), nil
+	}
+	config := d.TLS.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	return newLink(tls.Client(conn, config), ackBufferBytes), nil
 }
 
-func openTunnel(conn net.Conn, address string) (net.Conn, error) {
+// openTunnel cannot read too far: a node says nothing until it is spoken to.
+func openTunnel(conn net.Conn, address string) error {
 	if _, err := fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
-		return nil, err
+		return err
 	}
-	reader := bufio.NewReaderSize(conn, 256)
-	resp, err := http.ReadResponse(reader, &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
+	resp, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("connect to %s: %s", address, resp.Status)
+		return fmt.Errorf("connect to %s: %s", address, resp.Status)
 	}
-	return bufferedConn{conn, reader}, nil
+	return nil
 }
-
-// bufferedConn is a connection of which a little may have been read ahead.
-type bufferedConn struct {
-	net.Conn
-	reader *bufio.Reader
-}
-
-func (c bufferedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }

@@ -1,20 +1,32 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
+	"net"
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
+	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 var errSuperseded = errors.New("a newer connection has taken over")
 
 // serve runs one incoming connection until it ends.
-func (t *Transport) serve(l link) error {
+func (t *Transport) serve(conn net.Conn, serving *tls.Config) error {
+	if serving != nil {
+		secured := tls.Server(conn, serving)
+		if err := secured.Handshake(); err != nil {
+			return err
+		}
+		if state := secured.ConnectionState(); certs.RoleOf(&state) != certs.Node {
+			return errors.New("it has no node's certificate")
+		}
+		conn = secured
+	}
+	l := newLink(conn, frameBufferBytes)
 	var hello wire.Hello
-	if err := receiveMessage(l, &hello); err != nil {
+	if err := l.receiveGreeting(&hello); err != nil {
 		return err
 	}
 	// A peer dials again only after it has given up its last connection, and sends
@@ -25,23 +37,29 @@ func (t *Transport) serve(l link) error {
 	if accepted {
 		t.Learn(hello.From.Node)
 	}
-	if err := l.send(&wire.Welcome{Identity: t.Identity(), Accepted: accepted}); err != nil || !accepted {
+	if err := l.sendGreeting(&wire.Welcome{Identity: t.Identity(), Accepted: accepted}); err != nil || !accepted {
 		return err
 	}
 
-	p := t.peer(hello.From.Node.Id)
+	if err := conn.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	return t.peer(hello.From.Node.Id).receiveFrames(l, number)
+}
+
+func (p *peer) receiveFrames(l link, connection uint64) error {
 	for acked := time.Now(); ; {
-		frame, err := l.receive()
+		frame, err := l.receive(maxFrameBytes)
 		if err != nil {
 			return err
 		}
 		if time.Since(acked) >= ackInterval {
 			acked = time.Now()
-			if err := l.send(&emptypb.Empty{}); err != nil {
+			if err := l.send(nil); err != nil {
 				return err
 			}
 		}
-		if err := p.deliver(number, frame); err != nil {
+		if err := p.deliver(connection, frame); err != nil {
 			return err
 		}
 	}

@@ -1,52 +1,85 @@
 package transport
 
 import (
-	"context"
-
-	"google.golang.org/grpc"
-
-	"github.com/ledgerline/ledgerline/internal/rpc"
-	"github.com/ledgerline/ledgerline/internal/wire"
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
 )
 
-// link is one end of a connection.
+// A connection for frames shares the gRPC port, and differs in its first byte.
+// TLS, if any, begins after that byte. Then come messages, each after its length
+// in four bytes: a Hello one way and a Welcome the other, and from then on frames
+// one way and empty acknowledgements the other.
+const (
+	linkMagic   = 'L'
+	lengthBytes = 4
+
+	maxGreetingBytes = 64 << 10
+	maxFrameBytes    = 256 << 20
+	// A node may have hundreds of these, so the end that only reads acknowledgements has next to none.
+	frameBufferBytes = 16 << 10
+	ackBufferBytes   = 16
+)
+
+// link is one end of such a connection.
 type link struct {
-	stream interface {
-		SendMsg(any) error
-		RecvMsg(any) error
-	}
-	close func()
+	conn   net.Conn
+	reader *bufio.Reader
 }
 
-func (l link) send(message any) error { return l.stream.SendMsg(message) }
-
-func (l link) receive() (rpc.Raw, error) {
-	var data rpc.Raw
-	err := l.stream.RecvMsg(&data)
-	return data, err
+func newLink(conn net.Conn, bufferBytes int) link {
+	return link{conn, bufio.NewReaderSize(conn, bufferBytes)}
 }
 
-func receiveMessage(l link, message any) error { return l.stream.RecvMsg(message) }
+// putMessage fills a piece that is lengthBytes longer than the message.
+func putMessage(piece, message []byte) {
+	binary.BigEndian.PutUint32(piece, uint32(len(message)))
+	copy(piece[lengthBytes:], message)
+}
 
-// openLink makes a connection that ends with the context.
-func (d *Dialer) openLink(ctx context.Context, address string) (link, error) {
-	conn, err := d.connect(address)
+func (l link) send(message []byte) error {
+	piece := make([]byte, lengthBytes+len(message))
+	putMessage(piece, message)
+	_, err := l.conn.Write(piece)
+	return err
+}
+
+// receive returns a message in memory of its own.
+func (l link) receive(maxBytes uint32) ([]byte, error) {
+	header, err := l.reader.Peek(lengthBytes)
 	if err != nil {
-		return link{}, err
+		return nil, err
 	}
-	l := link{close: func() { _ = conn.Close() }}
-	if l.stream, err = wire.NewFramesClient(conn).Carry(ctx); err != nil {
-		l.close()
+	size := binary.BigEndian.Uint32(header)
+	if size > maxBytes {
+		return nil, fmt.Errorf("a message of %d bytes is too long", size)
 	}
-	return l, err
+	_, _ = l.reader.Discard(lengthBytes) // They are in the buffer.
+	message := make([]byte, size)
+	_, err = io.ReadFull(l.reader, message)
+	return message, err
 }
 
-// Register lets a gRPC server that uses rpc.Codec take frames.
-func (t *Transport) Register(s grpc.ServiceRegistrar) { wire.RegisterFramesServer(s, frames{t: t}) }
-
-type frames struct {
-	wire.UnsafeFramesServer
-	t *Transport
+// greeting is a Hello or a Welcome.
+type greeting interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
 }
 
-func (f frames) Carry(stream wire.Frames_CarryServer) error { return f.t.serve(link{stream: stream}) }
+func (l link) sendGreeting(g greeting) error {
+	message, err := g.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return l.send(message)
+}
+
+func (l link) receiveGreeting(g greeting) error {
+	message, err := l.receive(maxGreetingBytes)
+	if err != nil {
+		return err
+	}
+	return g.UnmarshalVT(message)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -83,6 +84,12 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 	}
 	ctx, hangUp := context.WithCancelCause(p.t.ctx)
 	defer hangUp(nil)
+	defer func() {
+		// Hanging up closes the socket, and the reason for that says more than its effect.
+		if errors.Is(err, net.ErrClosed) {
+			err = context.Cause(ctx)
+		}
+	}()
 	watch := newWatchdog(func() { hangUp(errSilent) })
 	defer watch.timer.Stop()
 
@@ -90,7 +97,6 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	defer l.close()
 	if err := p.greet(l, node); err != nil {
 		return false, err
 	}
@@ -101,7 +107,7 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 	defer hangUp(nil)
 	reader.Go(func() {
 		for {
-			if _, err := l.receive(); err != nil {
+			if _, err := l.receive(0); err != nil {
 				hangUp(err)
 				return
 			}
@@ -114,11 +120,11 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 // greet makes sure that the store at the other end is the one that was meant.
 func (p *peer) greet(l link, node *api.Node) error {
 	self := p.t.Identity()
-	if err := l.send(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
+	if err := l.sendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
 		return err
 	}
 	var welcome wire.Welcome
-	if err := receiveMessage(l, &welcome); err != nil {
+	if err := l.receiveGreeting(&welcome); err != nil {
 		return err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()
@@ -145,7 +151,8 @@ func (p *peer) pump(ctx context.Context, l link, watch *watchdog) error {
 		for batch, ok := p.outbox.Take(); ok; batch, ok = p.outbox.Take() {
 			busy = true
 			watch.sending()
-			if err := l.send(batch); err != nil {
+			_, err := l.conn.Write(batch.Bytes())
+			if batch.Free(); err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,7 @@ func (p *peer) send(frame []byte) {
 	if p.outbox.Bytes() >= maxQueuedBytes {
 		return
 	}
-	p.outbox.Put(len(frame), func(piece []byte) { copy(piece, frame) })
+	p.outbox.Put(lengthBytes+len(frame), func(piece []byte) { putMessage(piece, frame) })
 	if !p.sending.Load() && p.sending.CompareAndSwap(false, true) {
 		p.t.spawn(p.runSender)
 	}

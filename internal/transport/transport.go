@@ -47,8 +47,8 @@ type Transport struct {
 
 	ctx     context.Context
 	cancel  context.CancelFunc
-	mu      sync.Mutex // orders the start of a sender with Close
-	senders sync.WaitGroup
+	mu      sync.Mutex // orders the start of a worker with Close
+	workers sync.WaitGroup
 }
 
 // New returns a transport that tells callers who it is, but takes no frames
@@ -77,7 +77,7 @@ func (t *Transport) Close() {
 	t.mu.Lock()
 	t.cancel()
 	t.mu.Unlock()
-	t.senders.Wait()
+	t.workers.Wait()
 }
 
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
@@ -98,10 +98,13 @@ func (t *Transport) peer(id uint32) *peer {
 	return p.(*peer)
 }
 
-func (t *Transport) spawn(sender func()) {
+// spawn starts a goroutine that Close waits for, unless Close has begun.
+func (t *Transport) spawn(work func()) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.ctx.Err() == nil {
-		t.senders.Go(sender)
+	if t.ctx.Err() != nil {
+		return false
 	}
+	t.workers.Go(work)
+	return true
 }

@@ -14,10 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -83,10 +80,8 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 	if cluster != 0 {
 		e.Attach(e)
 	}
-	server := grpc.NewServer(grpc.ForceServerCodecV2(rpc.Codec{}), grpc.MaxRecvMsgSize(MaxMessageBytes))
-	e.Register(server)
-	go server.Serve(l) //nolint:errcheck // It ends with Stop.
-	e.stop = func() { e.Close(); server.Stop() }
+	e.Divert(l, nil)
+	e.stop = e.Close
 	t.Cleanup(e.stop)
 	return e
 }
@@ -185,7 +180,7 @@ func TestTheQueueIsBounded(t *testing.T) {
 	frame := make([]byte, 1<<20)
 	for range 4 * maxQueuedBytes / len(frame) {
 		a.Send(2, frame)
-		if queued := a.peer(2).outbox.Bytes(); queued > maxQueuedBytes+len(frame) {
+		if queued := a.peer(2).outbox.Bytes(); queued > maxQueuedBytes+lengthBytes+len(frame) {
 			t.Fatalf("%d bytes are queued", queued)
 		}
 	}

@@ -350,9 +350,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12=\n" +
 	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12>\n" +
 	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x12<\n" +
-	"\x06GiveUp\x12\x1a.ledgerline.wire.LostNodes\x1a\x16.google.protobuf.Empty2G\n" +
-	"\x06Frames\x12=\n" +
-	"\x05Carry\x12\x16.ledgerline.wire.Hello\x1a\x18.ledgerline.wire.Welcome(\x010\x01B0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x06GiveUp\x12\x1a.ledgerline.wire.LostNodes\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -380,26 +378,24 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*CatalogReply)(nil),  // 9: ledgerline.wire.CatalogReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	5,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
-	0,  // 1: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
-	0,  // 2: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
-	0,  // 3: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
-	6,  // 4: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
-	7,  // 5: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
-	8,  // 6: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	7,  // 7: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	4,  // 8: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
-	1,  // 9: ledgerline.wire.Frames.Carry:input_type -> ledgerline.wire.Hello
-	0,  // 10: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	9,  // 11: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	3,  // 12: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	7,  // 13: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	2,  // 14: ledgerline.wire.Frames.Carry:output_type -> ledgerline.wire.Welcome
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5, // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
+	0, // 1: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
+	0, // 2: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
+	0, // 3: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
+	6, // 4: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
+	7, // 5: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	8, // 6: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	7, // 7: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	4, // 8: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
+	0, // 9: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	9, // 10: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	3, // 11: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	7, // 12: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	9, // [9:13] is the sub-list for method output_type
+	5, // [5:9] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -417,7 +413,7 @@ func file_internal_wire_peer_proto_init() {
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_internal_wire_peer_proto_goTypes,
 		DependencyIndexes: file_internal_wire_peer_proto_depIdxs,

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -191,11 +192,30 @@ func (s *secured) callsBetweenNodes(t *testing.T) {
 			err := conn.Invoke(ctx, "/"+wire.Peer_ServiceDesc.ServiceName+"/"+method.MethodName, &emptypb.Empty{}, &emptypb.Empty{})
 			want(t, method.MethodName+" with "+name, err, client.ErrForbidden)
 		}
-		stream, err := wire.NewFramesClient(conn).Carry(ctx)
-		must(t, err)
-		_, err = stream.Recv()
-		want(t, "frames with "+name, err, client.ErrForbidden)
+		if s.welcomes(t, config) {
+			t.Errorf("a connection for frames is answered with %s", name)
+		}
 	}
+	_, node, err := certs.LoadNode(s.CertsDir())
+	must(t, err)
+	if !s.welcomes(t, node) {
+		t.Error("a connection for frames is not answered with a node's certificate")
+	}
+}
+
+// welcomes reports whether an empty Hello gets any answer.
+func (s *secured) welcomes(t *testing.T, config *tls.Config) bool {
+	conn, err := net.Dial("tcp", s.Addresses()[0])
+	must(t, err)
+	defer conn.Close()
+	_, err = conn.Write([]byte("L"))
+	must(t, err)
+	config = config.Clone()
+	config.ServerName = "localhost"
+	secured := tls.Client(conn, config)
+	_, _ = secured.Write(make([]byte, 4))
+	n, _ := secured.Read(make([]byte, 1))
+	return n > 0
 }
 
 func (s *secured) revoking(t *testing.T) {

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"time"
+)
+
+// firstByteTimeout bounds how long a connection may be open without saying what it is for.
+const firstByteTimeout = 10 * time.Second
+
+// Divert takes a listener's connections for frames, and returns a listener of
+// the others. With TLS settings, frames are taken only from a node's certificate.
+func (t *Transport) Divert(l net.Listener, serving *tls.Config) net.Listener {
+	d := &diverter{Listener: l, t: t, serving: serving, others: make(chan arrival)}
+	d.open, d.close = context.WithCancel(t.ctx)
+	t.spawn(d.acceptAll)
+	return d
+}
+
+type diverter struct {
+	net.Listener
+	t       *Transport
+	serving *tls.Config
+	others  chan arrival
+	open    context.Context
+	close   context.CancelFunc
+}
+
+// arrival is the result of one Accept.
+type arrival struct {
+	conn net.Conn
+	err  error
+}
+
+func (d *diverter) Accept() (net.Conn, error) {
+	select {
+	case a := <-d.others:
+		return a.conn, a.err
+	case <-d.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close leaves the connections for frames open. They end with the transport.
+func (d *diverter) Close() error {
+	d.close()
+	return d.Listener.Close()
+}
+
+func (d *diverter) acceptAll() {
+	context.AfterFunc(d.open, func() { _ = d.Listener.Close() })
+	for d.open.Err() == nil {
+		conn, err := d.Listener.Accept()
+		if err != nil {
+			// Whoever accepts from us decides whether to back off or to give up.
+			d.pass(arrival{err: err})
+		} else if !d.t.spawn(func() { d.sort(conn) }) {
+			_ = conn.Close()
+		}
+	}
+}
+
+func (d *diverter) sort(conn net.Conn) {
+	defer context.AfterFunc(d.t.ctx, func() { _ = conn.Close() })()
+	first := make([]byte, 1)
+	_ = conn.SetDeadline(time.Now().Add(firstByteTimeout))
+	_, err := io.ReadFull(conn, first)
+	if err == nil && first[0] == linkMagic {
+		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.serve(conn, d.serving))
+	} else if err == nil && conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}) {
+		return
+	}
+	_ = conn.Close()
+}
+
+func (d *diverter) pass(a arrival) bool {
+	select {
+	case d.others <- a:
+		return true
+	case <-d.open.Done():
+		return false
+	}
+}
+
+// rewoundConn gives back what was read from a connection too early.
+type rewoundConn struct {
+	net.Conn
+	unread []byte
+}
+
+func (c *rewoundConn) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}

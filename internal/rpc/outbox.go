@@ -42,10 +42,20 @@ func NewOutbox() *Outbox { return &Outbox{ready: make(chan struct{}, 1)} }
 
 // Put queues a piece of the given size, which fill writes in place.
 func (o *Outbox) Put(size int, fill func(piece []byte)) {
+	o.PutQuietly(size, fill)
+	o.Wake()
+}
+
+// PutQuietly is Put for a caller that will either send the piece itself, or Wake.
+func (o *Outbox) PutQuietly(size int, fill func(piece []byte)) {
 	o.mu.Lock()
 	fill(o.extend(size))
 	o.bytes.Add(int64(size))
 	o.mu.Unlock()
+}
+
+// Wake signals Ready.
+func (o *Outbox) Wake() {
 	select {
 	case o.ready <- struct{}{}:
 	default:
@@ -79,7 +89,7 @@ func newBuffer(capacity int) *[]byte {
 // Bytes returns how much is queued.
 func (o *Outbox) Bytes() int { return int(o.bytes.Load()) }
 
-// Ready is signalled after a Put. Its receiver should Take until nothing is left.
+// Ready tells the stream's sender to Take until nothing is left.
 func (o *Outbox) Ready() <-chan struct{} { return o.ready }
 
 // Take removes the oldest batch, if there is one.

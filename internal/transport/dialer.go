@@ -58,21 +58,24 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 }
 
 // openLink makes a connection for frames, which is closed when the context ends.
-func (d *Dialer) openLink(ctx context.Context, address string) (link, error) {
+func (d *Dialer) openLink(ctx context.Context, address string) (link, *socket, error) {
 	conn, err := d.Dial(ctx, address)
 	if err != nil {
-		return link{}, err
+		return link{}, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if _, err := conn.Write([]byte{linkMagic}); err != nil {
-		return link{}, err
+	s, err := newSocket(conn)
+	if err != nil {
+		return link{}, nil, err
 	}
+	// This and the greetings fit in any new socket, so they need no flush.
+	_, _ = s.Write([]byte{linkMagic})
 	if d.TLS == nil {
-		return newLink(conn, ackBufferBytes), nil
+		return newLink(s, ackBufferBytes), s, nil
 	}
 	config := d.TLS.Clone()
 	config.ServerName, _, _ = net.SplitHostPort(address)
-	return newLink(tls.Client(conn, config), ackBufferBytes), nil
+	return newLink(tls.Client(s, config), ackBufferBytes), s, nil
 }
 
 // openTunnel cannot read too far: a node says nothing until it is spoken to.

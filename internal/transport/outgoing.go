@@ -93,7 +93,7 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 	watch := newWatchdog(func() { hangUp(errSilent) })
 	defer watch.timer.Stop()
 
-	l, err := p.t.dialer.openLink(ctx, node.Address)
+	l, s, err := p.t.dialer.openLink(ctx, node.Address)
 	if err != nil {
 		return false, err
 	}
@@ -114,7 +114,7 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 			watch.heard()
 		}
 	})
-	return true, p.pump(ctx, l, watch)
+	return true, p.pump(ctx, &writer{link: l, socket: s, outbox: p.outbox, watch: watch})
 }
 
 // greet makes sure that the store at the other end is the one that was meant.
@@ -144,25 +144,21 @@ func (p *peer) greet(l link, node *api.Node) error {
 	return nil
 }
 
-func (p *peer) pump(ctx context.Context, l link, watch *watchdog) error {
+func (p *peer) pump(ctx context.Context, w *writer) error {
+	p.writer.Store(w)
+	defer p.writer.Store(nil)
 	idle := time.NewTicker(idleTimeout)
 	defer idle.Stop()
-	for busy := false; ; {
-		for batch, ok := p.outbox.Take(); ok; batch, ok = p.outbox.Take() {
-			busy = true
-			watch.sending()
-			_, err := l.conn.Write(batch.Bytes())
-			if batch.Free(); err != nil {
-				return err
-			}
+	for {
+		if err := w.writeAll(); err != nil {
+			return err
 		}
 		select {
 		case <-p.outbox.Ready():
 		case <-idle.C:
-			if !busy {
+			if w.idle() {
 				return nil
 			}
-			busy = false
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -17,6 +17,8 @@ type peer struct {
 	id uint32
 
 	outbox *rpc.Outbox
+	// writer is nil while there is no connection.
+	writer atomic.Pointer[writer]
 	// sending is set while a goroutine runs the outgoing connection.
 	sending atomic.Bool
 	// greeted is signalled when the peer is seen to be up, to cut a backoff short.
@@ -45,7 +47,11 @@ func (p *peer) send(frame []byte) {
 	if p.outbox.Bytes() >= maxQueuedBytes {
 		return
 	}
-	p.outbox.Put(lengthBytes+len(frame), func(piece []byte) { putMessage(piece, frame) })
+	p.outbox.PutQuietly(lengthBytes+len(frame), func(piece []byte) { putMessage(piece, frame) })
+	if w := p.writer.Load(); w != nil && w.tryWrite() {
+		return
+	}
+	p.outbox.Wake()
 	if !p.sending.Load() && p.sending.CompareAndSwap(false, true) {
 		p.t.spawn(p.runSender)
 	}

@@ -16,6 +16,8 @@ const (
 	// A shard further behind than this is recovering from an outage. Holding
 	// writes back would not make it current, so it asks for no such thing.
 	healthyLag = 2 * time.Second
+	// A shard whose log has not moved for this long is out of service, not overloaded.
+	stalledAfter = 3 * shard.TickInterval
 )
 
 // intake is the queue of feeds between the network and the log, in order of
@@ -29,6 +31,7 @@ type intake struct {
 	drained  int     // effects applied since the last tick
 	rate     float64 // effects a second, while there was a queue
 	tickedAt time.Duration
+	movedAt  time.Duration // the last tick that saw the log move, or nothing wait for it
 	backlog  time.Duration
 }
 
@@ -92,6 +95,7 @@ func (x *indexer) pop() {
 	p := x.pending[0]
 	x.pending[0], x.pending = nil, x.pending[1:]
 	x.handed--
+	x.movedAt = x.tickedAt
 	x.bytes, x.effects, x.drained = x.bytes-p.size, x.effects-len(p.feed.Effects), x.drained+len(p.feed.Effects)
 	p.source.queued--
 	x.reach(p.source, p.feed.Through, p.proof)
@@ -118,9 +122,16 @@ func (x *indexer) tickIntake(now time.Duration) {
 	elapsed := min(now-x.tickedAt, 4*shard.TickInterval).Seconds()
 	limit := float64(x.options.MaxChangesPerSecond)
 	x.allowed = min(x.allowed+limit*elapsed, 2*limit*shard.TickInterval.Seconds())
+	if x.handed == 0 {
+		x.movedAt = now
+	}
 	x.hand()
 
 	x.backlog = 0
+	if now-x.movedAt > stalledAfter {
+		x.skipStall(now)
+		return
+	}
 	if len(x.pending) > 0 {
 		x.backlog = now - x.pending[0].arrived
 	}
@@ -140,4 +151,17 @@ func (x *indexer) tickIntake(now time.Duration) {
 		}
 	}
 	x.tickedAt, x.drained = now, 0
+}
+
+// skipStall keeps the time since the last tick out of the backlog. A leader that
+// has lost its majority must not hold writes back, neither then nor afterwards.
+func (x *indexer) skipStall(now time.Duration) {
+	stalled := now - x.tickedAt
+	for _, p := range x.pending {
+		p.arrived = min(p.arrived+stalled, now)
+	}
+	for _, s := range x.feeds {
+		s.behindSince = 0
+	}
+	x.tickedAt, x.rate = now, 0
 }

@@ -112,7 +112,7 @@ func (c *Cluster) await(ctx context.Context, p *process, path string, needed []*
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w while waiting for node %s: %v", ctx.Err(), p.Name, last)
+			return fmt.Errorf("%w while waiting for node %s: %w", ctx.Err(), p.Name, last)
 		case <-time.After(pollInterval):
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	maxInFlightBytes = 64 << 20
 	// With this much unsent, the stream is not read until its client reads.
 	pauseAtBytes = 16 << 20
-	// With this much, the replies that requests in flight still get are dropped, and the stream ends.
+	// With this much, all its replies are dropped, and the stream ends.
 	maxUnsentBytes = 64 << 20
 
 	defaultTimeoutMs = 5_000
@@ -47,6 +47,8 @@ type session struct {
 	end  context.CancelCauseFunc
 
 	inFlight, inFlightBytes atomic.Int64
+	// cutOff frees a slow client's replies at once, though the handler may be stuck sending to it.
+	cutOff atomic.Bool
 }
 
 // Direct is the hot path.
@@ -60,6 +62,10 @@ func (r records) Direct(stream api.Records_DirectServer) error {
 		if meant != cluster {
 			return api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")
 		}
+	}
+	defer r.sessions.Add(-1)
+	if r.sessions.Add(1) > maxSessions {
+		return overloaded("this node has too many Direct streams")
 	}
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
@@ -156,8 +162,10 @@ func (s *session) refusal(req *api.DirectRequest) *api.Error {
 
 // put serializes a reply straight into the next batch.
 func (s *session) put(reply *api.DirectReply) {
-	if s.outbox.Bytes() >= maxUnsentBytes {
+	if s.cutOff.Load() || s.outbox.Bytes() >= maxUnsentBytes {
+		s.cutOff.Store(true)
 		s.end(api.Errorf(api.Error_UNAVAILABLE, "the client does not read its replies"))
+		s.outbox.Discard()
 		return
 	}
 	size := reply.SizeVT()

@@ -17,7 +17,6 @@ const (
 	httpReadTimeout = 30 * time.Second
 	// httpWriteTimeout outlasts the longest call.
 	httpWriteTimeout = 11 * time.Minute
-	httpIdleTimeout  = 2 * time.Minute
 	maxHeaderBytes   = 64 << 10
 )
 
@@ -43,7 +42,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       httpReadTimeout,
 		WriteTimeout:      httpWriteTimeout,
-		IdleTimeout:       httpIdleTimeout,
+		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -39,11 +40,13 @@ const (
 	maxConnections = 16384
 	// maxCalls bounds the unary calls and HTTP requests in progress.
 	maxCalls                = 16384
+	maxSessions             = 8192 // Direct streams
 	maxStreamsPerConnection = 4096
 	maxRequestBytes         = 8 << 20
 	// flowWindow is fixed, which spares the pings that gRPC would size it by.
 	flowWindow       = 16 << 20
 	handshakeTimeout = 10 * time.Second
+	idleTimeout      = 2 * time.Minute
 	drainPoll        = 5 * time.Millisecond
 )
 
@@ -80,6 +83,7 @@ type Server struct {
 	backend  atomic.Pointer[Backend]
 	stopping atomic.Bool
 	calls    atomic.Int64
+	sessions atomic.Int64
 
 	grpc   *grpc.Server
 	http   *http.Server
@@ -95,10 +99,9 @@ func New(cfg Config) *Server {
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(flowWindow), grpc.StaticConnWindowSize(flowWindow),
-		grpc.SharedWriteBuffer(true),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		// This only frees what a vanished caller holds. Callers watch for themselves.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	api.RegisterRecordsServer(registrar{s, s.clientsDoor}, records{Server: s})
@@ -119,8 +122,8 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = s.Transport.Divert(netutil.LimitListener(grpcListener, maxConnections), s.TLS)
-	httpListener = netutil.LimitListener(httpListener, maxConnections)
+	grpcListener = s.Transport.Divert(netutil.LimitListener(grpcListener, connectionLimit()), s.TLS)
+	httpListener = netutil.LimitListener(httpListener, connectionLimit())
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)
 	}
@@ -137,6 +140,15 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 		return err
 	})
 	return g.Wait()
+}
+
+// connectionLimit leaves files for the storage, which stops the node if it cannot open one.
+func connectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int(min(maxConnections, files.Cur/4))
 }
 
 // Withdraw tells load balancers to look elsewhere. The node still serves.

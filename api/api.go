@@ -24,6 +24,11 @@ func Errorf(code Error_Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+// AlterUnknown is the error for a change to the catalog that got no answer.
+func AlterUnknown(cause *Error) *Error {
+	return Errorf(Error_OUTCOME_UNKNOWN, "the change may or may not take effect, and is safe to send again: %s", cause.Message)
+}
+
 // Name returns the code as the HTTP API spells it, such as "not_found".
 func (c Error_Code) Name() string { return strings.ToLower(c.String()) }
 

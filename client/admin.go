@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,7 +23,8 @@ const (
 	alterTimeout = time.Minute
 )
 
-// Alter changes the catalog. The client's later calls see the change.
+// Alter changes the catalog. The client's later calls see the change. After
+// [ErrOutcomeUnknown] it may or may not have been made, and is safe to ask for again.
 func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
 	if _, ok := ctx.Deadline(); !ok {
 		var cancel context.CancelFunc
@@ -33,10 +35,20 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 		req = req.CloneVT()
 		req.RequestId = rand.Uint64()
 	}
-	var reply *api.AlterReply
+	var (
+		reply *api.AlterReply
+		doubt *api.Error
+	)
 	err := c.ask(ctx, func(ctx context.Context, node api.AdminClient) (err error) {
 		if reply == nil {
 			if reply, err = node.Alter(ctx, req); err != nil {
+				// Under its request id it takes effect once, so another node may be asked.
+				switch failure, answered := fromStatus(err); {
+				case !answered:
+					doubt = api.AlterUnknown(failure)
+				case failure.Code == api.Error_OUTCOME_UNKNOWN:
+					doubt, err = failure, ErrUnavailable
+				}
 				return err
 			}
 		}
@@ -45,12 +57,15 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 		}
 		return c.fetch(ctx, node, true)
 	})
-	if reply == nil {
-		return nil, err
+	switch {
+	case reply != nil:
+		// The change is made, even if the copy could not follow. A copy that is
+		// behind only costs time: calls refresh it before they rely on it to refuse.
+		return reply, nil
+	case doubt != nil && errors.Is(err, ErrUnavailable):
+		return nil, withCause(ctx, doubt)
 	}
-	// The change is made, even if the copy could not follow. A copy that is
-	// behind only costs time: calls refresh it before they rely on it to refuse.
-	return reply, nil
+	return nil, err
 }
 
 // IndexStatus returns an index with its progress, lag and spread values.

@@ -86,6 +86,17 @@ func TestSeesItsOwnChange(t *testing.T) {
 	wantError(t, err, ErrNotFound)
 }
 
+func TestChangeIsUnknownOnlyIfANodeMayHaveIt(t *testing.T) {
+	f := newFake(t)
+	f.catalogDown = true
+	c := f.dial(patient)
+	wantError(t, c.Table("t").Drop(within(t, time.Second)), ErrOutcomeUnknown)
+	for _, server := range f.servers {
+		server.Stop()
+	}
+	wantError(t, c.Table("t").Drop(within(t, 200*time.Millisecond)), ErrUnavailable)
+}
+
 func TestDialsPastFrozenAndDeadNodes(t *testing.T) {
 	f := newFake(t)
 	f.frozen[1] = true

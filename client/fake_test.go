@@ -204,7 +204,15 @@ func (n fakeNode) Catalog(ctx context.Context, req *api.CatalogRequest) (delta *
 	return delta, err
 }
 
-func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.AlterReply, _ error) {
+func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.AlterReply, err error) {
+	n.with(func() {
+		if n.catalogDown {
+			err = rpc.ToStatus(api.AlterUnknown(&api.Error{}))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
 	n.alter(func(d *api.Delta) {
 		d.Tables = slices.DeleteFunc(d.Tables, func(t *api.Table) bool { return t.Name == req.GetDropTable() })
 		reply = &api.AlterReply{Version: d.Version}

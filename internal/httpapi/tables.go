@@ -58,7 +58,7 @@ func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) 
 	}
 	// A catalog that did not answer in time may still have logged the change.
 	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE {
-		return done{}, api.Errorf(api.Error_OUTCOME_UNKNOWN, "the change may or may not take effect, and is safe to send again: %s", e.Message)
+		return done{}, api.AlterUnknown(e)
 	}
 	return done{}, err
 }

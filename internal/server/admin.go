@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -53,6 +54,10 @@ func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRepl
 		req.RequestId = rand.Uint64()
 	}
 	reply, err := a.askCatalog(ctx, alterTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}})
+	// The call may have reached a leader that logged it, before one that refused.
+	if e, ok := errors.AsType[*api.Error](err); ok && e.Code == api.Error_UNAVAILABLE {
+		err = api.AlterUnknown(e)
+	}
 	return reply.GetAlter(), err
 }
 

@@ -214,9 +214,14 @@ func (h *Host) Disconnected(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Disconnected(node, h.cfg.Clock.Now()) })
 }
 
-// GiveUp says that a node's store will never answer, so no replica need wait for it.
+// Replaced says that a node's name has answered with another store.
+func (h *Host) Replaced(node uint32) {
+	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.Replaced, h.cfg.Clock.Now()) })
+}
+
+// GiveUp passes on an operator's word that no replica need wait for a node any more.
 func (h *Host) GiveUp(node uint32) {
-	h.keeper.lane.Post(func() { h.keeper.monitor.GiveUp(node, h.cfg.Clock.Now()) })
+	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.GivenUp, h.cfg.Clock.Now()) })
 }
 
 // HandOver returns once this node leads no shard that another could, or the context ends.

@@ -174,6 +174,13 @@ func (e events) Vouched(run uint64) {
 	}
 }
 
+func (e events) Objected() {
+	e.Log().Warn("this disk is an old one; catching up before taking part")
+	for _, w := range e.host.workers {
+		w.lane.Post(w.replicas.Objected)
+	}
+}
+
 func (e events) Save(meta *wire.NodeMeta, done func()) {
 	e.log.SetMeta(wire.Encode(meta))
 	e.sync(done)

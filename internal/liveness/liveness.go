@@ -30,12 +30,22 @@ type Peer struct {
 	Watched bool
 	// Down means silent, disconnected, or deaf to this node.
 	Down bool
-	// Gone means that its store will never answer again.
-	Gone     bool
+	// Fate is set once its store will never answer again.
+	Fate     Fate
 	Stopping bool
 	// Since is when it last came up.
 	Since time.Duration
 }
+
+// Fate says how a store is known to be lost.
+type Fate uint8
+
+const (
+	// Replaced means that the node's name has answered with another store.
+	Replaced Fate = iota + 1
+	// GivenUp means that an operator has accepted the loss of whatever only it held.
+	GivenUp
+)
 
 // Events is where a Monitor's conclusions go.
 type Events interface {
@@ -43,6 +53,8 @@ type Events interface {
 	Changed(node uint32, peer Peer)
 	// Vouched says, once, that the disk is as the given run left it.
 	Vouched(previousRun uint64)
+	// Objected says, once, that the disk is an old one.
+	Objected()
 	// Save stores the node's state, and calls done once it is synced.
 	Save(meta *wire.NodeMeta, done func())
 }
@@ -95,7 +107,7 @@ func (m *Monitor) Tick(now time.Duration) {
 	}
 	m.lastTick = now
 	m.peers = slices.DeleteFunc(m.peers, func(p *watched) bool {
-		unwanted := !p.sharesShard && now > p.wantedUntil && !p.Gone
+		unwanted := !p.sharesShard && now > p.wantedUntil && p.Fate == 0
 		if unwanted {
 			m.events.Changed(p.node, Peer{})
 		}
@@ -130,8 +142,8 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 	} else if p.deafSince == 0 {
 		p.deafSince = now
 	}
-	if p.Gone || p.Stopping != beat.Stopping {
-		p.Gone, p.Stopping = false, beat.Stopping
+	if p.Fate != 0 || p.Stopping != beat.Stopping {
+		p.Fate, p.Stopping = 0, beat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
 	m.witness(p, beat, now)
@@ -148,10 +160,10 @@ func (m *Monitor) Disconnected(node uint32, now time.Duration) {
 	}
 }
 
-// GiveUp marks a node's store as gone, unless it is heard from again.
-func (m *Monitor) GiveUp(node uint32, now time.Duration) {
-	if p := m.peer(node, now); !p.Gone {
-		p.Gone, p.Down = true, true
+// Lost marks a node's store as gone, unless it is heard from again.
+func (m *Monitor) Lost(node uint32, fate Fate, now time.Duration) {
+	if p := m.peer(node, now); p.Fate < fate {
+		p.Fate, p.Down = fate, true
 		m.events.Changed(node, p.Peer)
 	}
 }
@@ -182,10 +194,14 @@ func (m *Monitor) beatAll(now time.Duration) {
 }
 
 func (m *Monitor) beat(p *watched, now time.Duration) {
+	var seen sighting
+	if p.current.run == p.run { // Otherwise a whole run may lie between that sighting and the present one.
+		seen = p.previous
+	}
 	m.events.Send(p.node, &wire.Beat{
 		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
-		WitnessedRun: p.previous.run, WitnessedGeneration: p.previous.generation,
+		WitnessedRun: seen.run, WitnessedGeneration: seen.generation,
 	})
 }
 

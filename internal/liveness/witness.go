@@ -89,7 +89,8 @@ func (m *Monitor) witness(p *watched, beat *wire.Beat, now time.Duration) {
 	}
 	switch heard := beat.WitnessedGeneration; {
 	case heard > d.found.Generation:
-		d.decided = true // The disk is old.
+		d.decided = true
+		m.events.Objected()
 	case beat.WitnessedRun != d.found.Run:
 		// This witness missed the disk's run, or the disk missed the witness's.
 		d.decided = heard == d.found.Generation

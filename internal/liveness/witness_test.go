@@ -13,6 +13,7 @@ type lastBeat struct{ beat *wire.Beat }
 func (l *lastBeat) Send(_ uint32, beat *wire.Beat)     { l.beat = beat }
 func (l *lastBeat) Changed(uint32, Peer)               {}
 func (l *lastBeat) Vouched(uint64)                     {}
+func (l *lastBeat) Objected()                          {}
 func (l *lastBeat) Save(_ *wire.NodeMeta, done func()) { done() }
 
 func TestAWitnessForgetsWhatAPauseMayHaveOutdated(t *testing.T) {
@@ -50,5 +51,19 @@ func TestAWitnessForgetsWhatAPauseMayHaveOutdated(t *testing.T) {
 		if c.testifies && sent.beat.WitnessedRun != oldRun {
 			t.Errorf("%s: it does not testify", c.name)
 		}
+	}
+}
+
+func TestAWitnessThatWakesDoesNotSpeakOfTheRunBeforeLast(t *testing.T) {
+	const peer = 2
+	var sent lastBeat
+	m := New(&sent, 10, &wire.NodeMeta{}, DefaultSilence, 0)
+	m.Watch([]uint32{peer}, 0)
+	m.Heard(peer, &wire.Beat{Run: 20, Generation: 7}, 0)
+	m.Heard(peer, &wire.Beat{Run: 21, Generation: 30}, 0)
+	// The peer returns with the disk that run 20 left, and is heard before the next tick.
+	m.Heard(peer, &wire.Beat{Run: 22, Generation: 7}, time.Second)
+	if sent.beat.WitnessedRun == 20 {
+		t.Error("it vouches for a disk that it knows to be old")
 	}
 }

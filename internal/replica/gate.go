@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"maps"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/liveness"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -95,19 +97,36 @@ func (r *replica) addOthers(to []*api.Member, members ...*api.Member) []*api.Mem
 	return to
 }
 
-// waitingFor returns the nodes whose answers are missing. A store that is gone
-// holds nothing that could still be learned.
+// waitingFor returns the nodes whose answers are missing, or that are down with
+// a log that this one has yet to reach. A store that is gone holds nothing that
+// could still be learned.
 func (r *replica) waitingFor() (nodes []uint32) {
 	for _, v := range r.gateVoters() {
-		if r.gate.answers[v.Replica] == nil && !r.gone(v.Node) {
+		answer := r.gate.answers[v.Replica]
+		missing := answer == nil && !r.gate.ajar
+		ahead := r.gate.ajar && answer != nil && r.lastEntry().before(reported(answer)) && r.set.Peer(v.Node).Down
+		if (missing || ahead) && !r.gone(v.Node) {
 			nodes = append(nodes, v.Node)
 		}
 	}
 	return nodes
 }
 
+// gone reports whether to go on without a node's store. If this disk is known to
+// be old as well, a write may have been on those two alone, so an operator decides.
 func (r *replica) gone(node uint32) bool {
-	return r.set.Peer(node).Gone || r.set.View().Node(node).GetState() == api.Node_REPLACED
+	fate := r.set.Peer(node).Fate
+	replaced := fate == liveness.Replaced || r.set.View().Node(node).GetState() == api.Node_REPLACED
+	return fate == liveness.GivenUp || replaced && !r.set.oldDisk
+}
+
+// lowerFloor forgets the logs that nobody can be brought up to any more.
+func (r *replica) lowerFloor() {
+	voters := r.gateVoters()
+	maps.DeleteFunc(r.gate.answers, func(id uint64, _ *wire.GateAnswer) bool {
+		v := memberOf(voters, id)
+		return v == nil || r.gone(v.Node)
+	})
 }
 
 func (r *replica) tickGate(now time.Duration) {
@@ -116,6 +135,9 @@ func (r *replica) tickGate(now time.Duration) {
 		// The catalog's members too: this disk's voters may all have moved on.
 		for _, m := range r.addOthers(r.gateVoters(), r.set.View().Shard(r.shard).GetMembers()...) {
 			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: &wire.GateQuery{To: m.Replica, Run: r.set.Run}}})
+		}
+		if r.gate.ajar {
+			r.lowerFloor()
 		}
 	}
 	r.tryGate()

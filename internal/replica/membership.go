@@ -178,8 +178,10 @@ func (t *term) handOver(now time.Duration, to *api.Member) {
 }
 
 func (r *replica) report() *wire.Report {
-	if r.gate.shut() {
-		return &wire.Report{Shard: r.shard, WaitingFor: r.waitingFor()}
+	if r.gate != nil {
+		if nodes := r.waitingFor(); len(nodes) > 0 || r.gate.shut() {
+			return &wire.Report{Shard: r.shard, WaitingFor: nodes}
+		}
 	}
 	t := r.term
 	if t == nil || t.leader == nil {

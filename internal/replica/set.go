@@ -63,6 +63,7 @@ type Set struct {
 	afterSync []func()
 	transfers int // snapshots being sent
 	stopping  bool
+	oldDisk   bool
 	scratch   outgoing
 }
 
@@ -156,6 +157,9 @@ func (s *Set) Vouched(run uint64) {
 		}
 	}
 }
+
+// Objected notes that this disk is known to be old.
+func (s *Set) Objected() { s.oldDisk = true }
 
 // Stop makes every replica hand its leadership over.
 func (s *Set) Stop() { s.stopping = true }

@@ -13,21 +13,15 @@ const longest = 6 * time.Second
 // planFaults draws which kinds of fault this schedule has, and then when. A
 // schedule with few kinds goes deeper into each than one with all of them.
 func (w *world) planFaults(within time.Duration) {
+	// A lease outlives one of these, but not a wall clock that is set back while the other stands still.
+	clockFault := oneOf(w.schedule, w.jumpClock, w.suspendOne)
 	all := []func(){
 		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
-		w.stallLinks, w.addNoise, w.slowLinks, w.slowOneDisk, w.jumpClock, w.drainOne, w.addMachine,
+		w.stallLinks, w.addNoise, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
 	}
 	kinds := make([]func(), between(w.schedule, 1, 8))
 	for i := range kinds {
 		kinds[i] = oneOf(w.schedule, all...)
-	}
-	inject := func(at time.Duration, fault func()) {
-		w.after(at, func() {
-			if !w.healed {
-				w.stats.Faults++
-				fault()
-			}
-		})
 	}
 	var at time.Duration
 	for range between(w.schedule, 1, 12) {
@@ -35,12 +29,26 @@ func (w *world) planFaults(within time.Duration) {
 		if at += w.upTo(time.Second); w.chance(50) {
 			at = between(w.schedule, 0, within)
 		}
-		inject(at, oneOf(w.schedule, kinds...))
+		w.inject(at, oneOf(w.schedule, kinds...))
 	}
 	// The promises allow for the loss of one disk at a time.
 	if w.chance(60) {
-		inject(between(w.schedule, 0, within/2), oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.emptyDisk, w.loseMachine))
+		w.inject(between(w.schedule, 0, within/2), oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.emptyDisk, w.loseMachine))
 	}
+}
+
+func (w *world) inject(after time.Duration, fault func()) {
+	w.after(after, func() {
+		if !w.healed {
+			w.stats.Faults++
+			fault()
+		}
+	})
+}
+
+// harass aims a fault at something that has just begun, and will soon be over.
+func (w *world) harass() {
+	w.inject(w.upTo(time.Second), oneOf(w.schedule, w.addNoise, w.addNoise, w.crashOne, w.isolateOne, w.stallLinks, w.freezeOne))
 }
 
 // during undoes a fault after a while, or when everything is healed.
@@ -124,6 +132,15 @@ func (m *machine) freeze(d time.Duration) {
 		if d > time.Second {
 			p.sighting = nil // It must know that it is no witness any more.
 		}
+	}
+}
+
+// suspendOne freezes a machine together with its monotonic clock, as a hypervisor may.
+func (w *world) suspendOne() {
+	if p, d := w.victim().process, w.upTo(longest); p != nil && w.now >= p.thawAt {
+		w.note("for %v: %s is suspended", d, p.machine)
+		p.startedAt += d
+		p.freeze(d)
 	}
 }
 

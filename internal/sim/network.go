@@ -44,7 +44,7 @@ func (p *process) Send(node uint32, frame []byte) {
 	switch q := to.process; {
 	case l.cut > 0, l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
-		p.later(p.latency(), func() { p.host.GiveUp(node) }) // Its name answers with another store.
+		p.later(p.latency(), func() { p.host.Replaced(node) })
 	case q == nil:
 		p.later(p.latency(), func() { p.host.Disconnected(node) })
 	default:

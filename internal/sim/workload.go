@@ -103,9 +103,16 @@ func (l *workload) start(within time.Duration) {
 		l.running++
 		l.loop(l.newClient(fmt.Sprint("c", i)))
 	}
+	if l.chance(50) {
+		l.probe()
+	}
 	maybe := func(percent int, do func()) {
 		if l.chance(percent) {
-			l.after(between(l.schedule, 0, within-1), do)
+			l.after(between(l.schedule, 0, within-1), func() {
+				if do(); l.chance(50) {
+					l.harass()
+				}
+			})
 		}
 	}
 	maybe(70, func() { l.createIndex(l.byCustomer) })
@@ -153,6 +160,19 @@ func (l *workload) loop(c *client) {
 		x := oneOf(l.schedule, l.indexes...)
 		c.walk(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), between(l.schedule, 1, 4), next)
 	}
+}
+
+// probe reads without waiting for answers, so reads go on arriving while every client is held up.
+func (l *workload) probe() {
+	if l.stopped {
+		return
+	}
+	if c, x := l.newClient("probe"), oneOf(l.schedule, l.indexes...); l.chance(50) {
+		c.get(&api.GetRequest{Table: x.Table, Key: l.key(x.Table).Encode()}, func(*api.GetReply) {})
+	} else {
+		c.query(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), func(*api.QueryReply) {})
+	}
+	l.after(between(l.schedule, 0, 50*time.Millisecond), l.probe)
 }
 
 func (l *workload) key(table string) fields {

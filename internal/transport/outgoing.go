@@ -136,7 +136,7 @@ func (p *peer) greet(l link, node *api.Node) error {
 	case found.GetStore() != node.Store:
 		// The newcomer may still be blank, and unable to join until the catalog's
 		// replicas stop waiting for the store that it replaces.
-		p.t.host.GiveUp(p.id)
+		p.t.host.Replaced(p.id)
 		return fmt.Errorf("%q has come back with another store", node.Name)
 	case !welcome.Accepted:
 		return errors.New("it takes no frames yet")

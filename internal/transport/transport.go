@@ -30,7 +30,7 @@ type Host interface {
 	// Receive keeps the frame. It may block.
 	Receive(from uint32, frame []byte) error
 	Disconnected(node uint32)
-	GiveUp(node uint32)
+	Replaced(node uint32)
 }
 
 // Transport is one node's end of all its connections.

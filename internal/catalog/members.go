@@ -131,8 +131,7 @@ func (l *leader) canPlace() bool {
 			known++
 		}
 	}
-	// With a majority of its replicas a shard is as safe as any with a node
-	// down. Repair adds the rest.
+	// With a majority of its replicas up, a shard is as safe as any with a node down.
 	return l.roll.called() && up > min(known, placement.Replicas)/2
 }
 
@@ -148,6 +147,12 @@ func (l *leader) createShards(e *edit, table, build, count uint32) []*api.Range 
 		s := &api.Shard{Id: placed.ID, Kind: kind, Table: table, Build: build, PreferredLeader: placed.Preferred, Version: e.version}
 		for _, node := range placed.Staying {
 			s.Members = append(s.Members, l.newMember(e, node))
+		}
+		// A group of two could not outlive the loss of either, so absent nodes make up the number.
+		for _, n := range l.ahead.Nodes() {
+			if len(s.Members) < placement.Replicas && current(n) && !slices.Contains(placed.Staying, n.Id) {
+				s.Members = append(s.Members, l.newMember(e, n.Id))
+			}
 		}
 		s.Founders = s.Members
 		e.shards[s.Id] = s

@@ -122,12 +122,12 @@ func TestDrainEmptiesEvenTheCatalogsNode(t *testing.T) {
 	}
 }
 
-func TestTableMadeWithANodeDownGetsItsThirdReplicaLater(t *testing.T) {
+func TestTableMadeWithANodeDownStillHasThreeReplicas(t *testing.T) {
 	w := newWorld(t, 3)
 	w.nodes[2].stop()
 	w.run(downAfter)
 	w.do(w.createTable("orders", 12))
-	w.holds(3, 1, 1)
+	w.holds(3, 13, 13)
 	w.hasProblem("Too few healthy replicas of 13 shards")
 	w.nodes[2].restart()
 	w.rest()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	healthyFor = time.Second
 	// A node gets leadership back once it has been up for this long.
 	settleTime = 2 * time.Second
+
+	unsealed = math.MaxUint64
 )
 
 func confState(g *wire.Group) *raftpb.ConfState {
@@ -64,7 +67,7 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 	r.raft.ApplyConfChange(cc)
 	r.probing = true
 	if r.term != nil {
-		r.term.changing = false
+		r.term.changing, r.term.sealedAt = false, unsealed
 	}
 }
 
@@ -90,6 +93,7 @@ func (r *replica) promoted() (changes []*wire.GroupChange) {
 // move takes the next step towards what the catalog wants, if there is one.
 func (t *term) move(now time.Duration) {
 	r := t.r
+	t.seal()
 	plan, group := t.View().Shard(r.shard), r.applied.Group
 	if r.set.stopping {
 		t.handOver(now, t.successor(plan))
@@ -119,6 +123,17 @@ func (t *term) move(now time.Duration) {
 	}
 	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && now-r.set.Peer(next.Node).Since >= settleTime {
 		t.handOver(now, next)
+	}
+}
+
+// seal logs an empty entry after a change is applied. Whoever syncs that entry
+// also syncs that the change is committed. Until a majority has, a removed replica
+// must stay: if this leader were lost, the others would still need its vote.
+func (t *term) seal() {
+	if r := t.r; t.sealedAt == unsealed && r.raft.Propose(nil) == nil {
+		r.touch()
+		r.flush()
+		t.sealedAt = r.log.LastIndex()
 	}
 }
 
@@ -193,7 +208,7 @@ func (r *replica) report() *wire.Report {
 			report.HealthyReplicas++
 		}
 	}
-	if plan := t.View().Shard(r.shard); plan != nil && plan.Version >= group.PlacementVersion {
+	if plan := t.View().Shard(r.shard); plan != nil && plan.Version >= group.PlacementVersion && r.applied.Index >= t.sealedAt {
 		settled := len(group.Learners) == 0
 		for _, m := range plan.Members {
 			voter := memberOf(group.Voters, m.Replica) != nil

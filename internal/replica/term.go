@@ -53,6 +53,7 @@ type term struct {
 	majorityAt  time.Duration // when a majority was last alive
 	handOverAt  time.Duration // no hand-over begins before this
 	changing    bool          // a change of the group is proposed and not yet applied
+	sealedAt    uint64        // the entry that follows the last change: see seal
 }
 
 type follower struct {

@@ -146,6 +146,7 @@ func (a *agent) save() {
 			return
 		}
 		a.saved = view.Version
+		a.env.ViewSaved(view)
 	})
 }
 

@@ -235,6 +235,7 @@ func (n *fakeNode) stop()    { n.agent = nil }
 
 func (n *fakeNode) View() *topology.View        { return n.view }
 func (n *fakeNode) SetView(view *topology.View) { n.view = view }
+func (n *fakeNode) ViewSaved(*topology.View)    {}
 func (n *fakeNode) Offload(work, done func())   { work(); n.after(time.Millisecond, done) }
 
 func (n *fakeNode) Call(_ uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {

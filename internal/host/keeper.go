@@ -46,6 +46,7 @@ func (k *keeper) start() {
 	wire.MustDecode(found, k.log.Meta())
 	k.monitor = liveness.New(events{k}, cfg.Run, found, cfg.Silence, k.Now())
 	k.SetView(cfg.View)
+	k.ViewSaved(cfg.View)
 	k.agent = cfg.Agent(k)
 	k.serve = func(_ uint32, req *shard.Request) { k.agent.Serve(req) }
 	k.other = func(from uint32, e *wire.Envelope) {
@@ -149,6 +150,12 @@ func (k *keeper) SetView(view *topology.View) {
 		w.lane.Post(func() { w.setView(view) })
 	}
 	k.host.view.Store(view)
+}
+
+func (k *keeper) ViewSaved(view *topology.View) {
+	for _, w := range k.host.workers {
+		w.lane.Post(func() { w.viewSaved(view) })
+	}
 }
 
 // events carries out what the liveness monitor decides.

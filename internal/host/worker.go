@@ -62,8 +62,15 @@ func newWorker(h *Host) *worker {
 
 func (w *worker) setView(view *topology.View) {
 	w.view = view
-	w.replicas.Match(func(id uint32) bool { return w.host.workerOf(id) == w })
+	w.replicas.Fill(w.owns)
 }
+
+func (w *worker) viewSaved(view *topology.View) {
+	w.replicas.Prune(view)
+	w.replicas.Fill(w.owns) // A new replica may have waited for an old one of its shard to go.
+}
+
+func (w *worker) owns(shard uint32) bool { return w.host.workerOf(shard) == w }
 
 func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
 	if w.setPeer(node, peer) {

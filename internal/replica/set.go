@@ -25,6 +25,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/route"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -76,17 +77,21 @@ func (s *Set) Recover(log *raftlog.Log, meta *wire.ReplicaMeta) {
 	s.add(log, meta)
 }
 
-// Match creates and removes replicas, of the shards for which mine holds, as
-// the node's view of the catalog has them.
-func (s *Set) Match(mine func(shard uint32) bool) {
-	view := s.View()
+// Prune removes the replicas that a view no longer lists. The view must be on
+// disk. Otherwise a restart could bring one back, empty, to answer at the gate
+// as if it had never held anything.
+func (s *Set) Prune(saved *topology.View) {
 	for _, r := range slices.Clone(s.replicas) {
 		// The saved view can be older than the one that created the replica.
-		listed := slices.ContainsFunc(view.Shard(r.shard).GetMembers(), func(m *api.Member) bool { return m.Replica == r.id })
-		if !listed && view.Version > r.meta.BornVersion {
+		if memberOf(saved.Shard(r.shard).GetMembers(), r.id) == nil && saved.Version > r.meta.BornVersion {
 			s.remove(r)
 		}
 	}
+}
+
+// Fill creates the replicas that the node's view lists, of the shards for which mine holds.
+func (s *Set) Fill(mine func(shard uint32) bool) {
+	view := s.View()
 	for _, sh := range view.Shards() {
 		for _, m := range sh.Members {
 			if m.Node == s.Self && mine(sh.Id) && s.byShard[sh.Id] == nil {

@@ -104,8 +104,10 @@ type Agent interface {
 // AgentEnv is an Env for an agent.
 type AgentEnv interface {
 	Env
-	// SetView makes the host create and remove replicas to match a newer catalog.
+	// SetView makes the host create the replicas that a newer catalog lists.
 	SetView(*topology.View)
+	// ViewSaved lets it remove those that are not listed, now that a restart would agree.
+	ViewSaved(*topology.View)
 	// Reports returns what this node's replicas last reported, by shard id,
 	// and how many replicas it has. The reports must not be changed.
 	Reports() (reports []*wire.Report, replicas int)

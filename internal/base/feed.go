@@ -57,10 +57,14 @@ func (m *machine) Follow(_ shard.Env, req *shard.Request) bool {
 }
 
 func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
-	if fetch.Needed != 0 {
+	confirmed := func() { l.answerFetch(req, fetch, true) }
+	switch {
+	case fetch.Needed != 0:
 		l.answerFetch(req, fetch, false)
-	} else {
-		l.term.Confirm(func() { l.answerFetch(req, fetch, true) })
+	case fetch.Routine:
+		l.term.ConfirmSoon(confirmed)
+	default:
+		l.term.Confirm(confirmed)
 	}
 }
 

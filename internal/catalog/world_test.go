@@ -195,6 +195,8 @@ func (t *term) Number() uint64              { return t.number }
 func (t *term) View() *topology.View        { return t.nodes[0].view }
 func (t *term) Background(job func(func())) { job(func() {}) }
 
+func (t *term) ConfirmSoon(done func()) { t.Confirm(done) }
+
 func (t *term) Confirm(done func()) {
 	t.after(2*time.Millisecond, func() {
 		if t.term == t.number {

@@ -112,7 +112,7 @@ func (l *leader) spread(spread *api.Spread, done func(*api.Error)) {
 	default:
 		l.term.Log().Info("spreading a hot value", "width", width)
 		l.propose(&wire.IndexCommand{Spread: &api.Spread{Value: spread.Value, Width: width}}, func(any) {
-			l.indexer.refreshAt = 0
+			l.indexer.announce()
 			done(nil)
 		})
 	}

@@ -26,7 +26,7 @@ type indexer struct {
 	*leader
 	feeds []*source
 	intake
-	startedAt, refreshedAt, refreshAt, saveAt time.Duration
+	startedAt, announcedAt, saveAt time.Duration
 	// all is oldest's answer, unless something has been proved since.
 	all    currency
 	proved bool
@@ -48,8 +48,8 @@ type source struct {
 	// behindSince is when the source last said that it has more; 0 if it has not.
 	behindSince time.Duration
 
-	fetching, fetchingForToken bool
-	pausedUntil                time.Duration
+	fetching, refreshing, fetchingForToken bool
+	refreshAt, pausedUntil                 time.Duration
 	currency
 
 	waiters  []waiter  // by LSN
@@ -98,15 +98,10 @@ func (x *indexer) tick() {
 	if x.state.Lost {
 		return
 	}
-	if x.backlog > urgentInterval {
-		x.refreshAt = min(x.refreshAt, x.refreshedAt+urgentInterval)
+	if x.backlog > urgentInterval && now-x.announcedAt >= urgentInterval {
+		x.announce()
 	}
-	refresh, save := now >= x.refreshAt, now >= x.saveAt
-	if refresh {
-		// Shards on one node share the moment, so their fetches share frames and
-		// confirmations. Nodes differ, by when they started.
-		x.refreshedAt, x.refreshAt = now, now-now%refreshInterval+refreshInterval
-	}
+	save := now >= x.saveAt
 	if save {
 		x.saveAt = now + saveInterval + time.Duration(x.term.Rand().Int64N(int64(saveInterval)))
 	}
@@ -118,10 +113,33 @@ func (x *indexer) tick() {
 		if s.received > s.proposed && (save || !x.state.Validated && x.state.ScanEnds[s.position] != 0 && !x.covers(s.position)) {
 			x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received}, nil, true)
 		}
-		if refresh {
-			x.fetch(s)
-		}
 		x.chase(s)
+		if now >= s.refreshAt {
+			x.refresh(s)
+		}
+	}
+}
+
+// announce tells every source of this shard's backlog and spreads, by fetching.
+func (x *indexer) announce() {
+	x.announcedAt = x.term.Now()
+	for _, s := range x.feeds {
+		x.fetch(s)
+	}
+}
+
+// refresh renews a source's subscription, lease and proof of being current.
+//
+// Each node has its own phase of the wall clock, at which all index shards
+// refresh the sources that it leads. So their fetches share confirmations, and
+// no index shard sends hundreds at once. A wrong clock only spoils the sharing.
+func (x *indexer) refresh(s *source) {
+	phase := time.Duration(x.term.View().Shard(s.shard).GetPreferredLeader()) * refreshInterval * 382 / 1000
+	past := time.Duration((uint64(x.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
+	s.refreshAt = x.term.Now() + refreshInterval - past
+	if !s.fetching && !s.refreshing {
+		s.refreshing = true
+		x.call(s, &wire.Fetch{Routine: s.inStep}, func() { s.refreshing = false })
 	}
 }
 
@@ -140,27 +158,26 @@ func (x *indexer) chase(s *source) {
 		// The lowest unmet LSN, so that a token from the future holds up no other.
 		at, _ := slices.BinarySearchFunc(s.waiters, s.received+1, compareLSN)
 		s.fetchingForToken = true
-		x.call(s, s.waiters[at].lsn, func() { s.fetchingForToken = false })
+		x.call(s, &wire.Fetch{Needed: s.waiters[at].lsn}, func() { s.fetchingForToken = false })
 	}
 }
 
 func (x *indexer) fetch(s *source) {
 	if !s.fetching {
 		s.fetching = true
-		x.call(s, 0, func() { s.fetching = false })
+		x.call(s, &wire.Fetch{}, func() { s.fetching = false })
 	}
 }
 
-func (x *indexer) call(s *source, needed uint64, returned func()) {
-	fetch := &wire.Fetch{
-		Build: x.index.Build, Checkpoint: x.state.Checkpoints[s.position], Received: s.received, InStep: s.inStep,
-		Needed: needed, WantsLease: x.wantsLease(s), BacklogMs: uint32(x.backlog.Milliseconds()), Spreads: x.state.Spreads,
-	}
+// call fills in what all fetches say, and sends one.
+func (x *indexer) call(s *source, fetch *wire.Fetch, returned func()) {
+	fetch.Build, fetch.Checkpoint, fetch.Received, fetch.InStep = x.index.Build, x.state.Checkpoints[s.position], s.received, s.inStep
+	fetch.WantsLease, fetch.BacklogMs, fetch.Spreads = x.wantsLease(s), uint32(x.backlog.Milliseconds()), x.state.Spreads
 	sent := &stamp{sentAt: x.term.Now(), sentWall: x.term.Wall()}
 	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		returned()
 		feed := reply.GetFeed()
-		if feed == nil || feed.Through < needed && !feed.More {
+		if feed == nil || feed.Through < fetch.Needed && !feed.More {
 			s.pausedUntil = x.term.Now() + refetchPause
 		}
 		if feed == nil {

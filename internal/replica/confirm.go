@@ -28,10 +28,14 @@ type confirm struct {
 }
 
 func (t *term) Confirm(done func()) {
+	t.ConfirmSoon(done)
+	t.confirms.wanted = true
+	t.r.touch()
+}
+
+func (t *term) ConfirmSoon(done func()) {
 	c := &t.confirms
 	c.waiting = append(c.waiting, confirm{round: c.round + 1, done: done})
-	c.wanted = true
-	t.r.touch()
 }
 
 func (t *term) startConfirm() {
@@ -55,8 +59,10 @@ func (t *term) startConfirm() {
 	t.releaseConfirmed()
 }
 
-func (t *term) retryConfirm(now time.Duration) {
-	if c := &t.confirms; len(c.waiting) > 0 && now-c.sentAt >= confirmRetry {
+// tickConfirm starts a round if somebody still has none, or the last one seems lost.
+func (t *term) tickConfirm(now time.Duration) {
+	c := &t.confirms
+	if n := len(c.waiting); n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= confirmRetry) {
 		c.wanted = true
 		t.r.touch()
 	}

@@ -225,7 +225,7 @@ func (t *term) tick(now time.Duration) {
 		r.flush()
 	}
 	if t.leader != nil && t.current() {
-		t.retryConfirm(now)
+		t.tickConfirm(now)
 		t.tickTransfers(now)
 		t.move(now)
 		t.leader.Tick()

@@ -87,6 +87,9 @@ type Term interface {
 	// Confirm calls done once a majority has, after this call, acknowledged
 	// this leader, and all that was committed before is applied: a ReadIndex.
 	Confirm(done func())
+	// ConfirmSoon is Confirm for those who can wait until the next tick, and so
+	// share a round with more callers.
+	ConfirmSoon(done func())
 	// Background runs job when the lane can spare the time. Until job calls
 	// finish, it counts against the lane's bound on such work.
 	Background(job func(finish func()))

@@ -247,7 +247,9 @@ type Fetch struct {
 	// How long changes wait at the index shard, if it is falling behind.
 	BacklogMs uint32 `protobuf:"varint,7,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// The values whose first bucket is at the index shard.
-	Spreads       []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	// Nobody waits for the answer, so it may wait to share a confirmation.
+	Routine       bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Fetch) GetSpreads() []*api.Spread {
 		return x.Spreads
 	}
 	return nil
+}
+
+func (x *Fetch) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
 }
 
 // Feed holds all that a source's changes in (after, through] do to one index shard.
@@ -904,7 +913,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\v\n" +
-	"\aRELEASE\x10\x02\"\xfb\x01\n" +
+	"\aRELEASE\x10\x02\"\x95\x02\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x1e\n" +
 	"\n" +
@@ -917,7 +926,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"wantsLease\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x12/\n" +
-	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\"\xf7\x01\n" +
+	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
+	"\aroutine\x18\t \x01(\bR\aroutine\"\xf7\x01\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x121\n" +

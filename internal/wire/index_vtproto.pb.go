@@ -82,6 +82,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.Needed = m.Needed
 	r.WantsLease = m.WantsLease
 	r.BacklogMs = m.BacklogMs
+	r.Routine = m.Routine
 	if rhs := m.Spreads; rhs != nil {
 		tmpContainer := make([]*api.Spread, len(rhs))
 		for k, v := range rhs {
@@ -452,6 +453,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 				return false
 			}
 		}
+	}
+	if this.Routine != that.Routine {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -923,6 +927,16 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Routine {
+		i--
+		if m.Routine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Spreads) > 0 {
 		for iNdEx := len(m.Spreads) - 1; iNdEx >= 0; iNdEx-- {
@@ -1654,6 +1668,9 @@ func (m *Fetch) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Routine {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2421,6 +2438,26 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Routine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4364,6 +4401,26 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Routine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

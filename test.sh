@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-all=(generated lint models fuzz tests python openapi)
+all=(generated lint models fuzz simulation tests python openapi)
 
 check_generated() {
   local before
@@ -29,6 +29,16 @@ check_fuzz() {
     echo "$target"
     go test -run '^$' -fuzz "^$target\$" -fuzztime "${FUZZTIME:-2000x}" "$(dirname "$file")" | tail -n 20
   done
+}
+
+# The race detector has nothing to find in one goroutine, and would slow it tenfold.
+check_simulation() {
+  go test ./internal/sim -timeout 0 -v -run 'Schedules|Replays' -schedules "${SCHEDULES:-500}"
+}
+
+# Only when named, since it takes many minutes: shows that the simulation catches each planted bug.
+check_planted() {
+  go test ./internal/sim -timeout 0 -v -run Planted -planted
 }
 
 # Many tests start clusters of processes, so few packages run at once on a small machine.
@@ -56,7 +66,7 @@ check_openapi() {
 
 (($#)) || set -- "${all[@]}"
 for name; do
-  declare -F "check_$name" >/dev/null || { echo "no check named $name; there are: ${all[*]}" >&2; exit 2; }
+  declare -F "check_$name" >/dev/null || { echo "no check named $name; there are: ${all[*]} planted" >&2; exit 2; }
   echo "=== $name"
   SECONDS=0
   "check_$name"

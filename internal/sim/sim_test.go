@@ -12,7 +12,7 @@ import (
 
 var (
 	first     = flag.Uint64("first", 1, "the first seed")
-	schedules = flag.Uint64("schedules", 60, "how many seeds to play")
+	schedules = flag.Uint64("schedules", 20, "how many seeds to play")
 	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
 	only      = flag.String("only", "", "count only the failures that match this regular expression")
 	story     = flag.Bool("story", false, "play only the first seed, and tell what happens")

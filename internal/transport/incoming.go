@@ -48,13 +48,13 @@ func (t *Transport) serve(conn net.Conn, serving *tls.Config) error {
 }
 
 func (p *peer) receiveFrames(l link, connection uint64) error {
-	for acked := time.Now(); ; {
+	for acked, frames := time.Now(), 1; ; frames++ {
 		frame, err := l.receive(maxFrameBytes)
 		if err != nil {
 			return err
 		}
-		if time.Since(acked) >= ackInterval {
-			acked = time.Now()
+		if frames >= ackFrames && time.Since(acked) >= ackInterval {
+			acked, frames = time.Now(), 0
 			if err := l.send(nil); err != nil {
 				return err
 			}

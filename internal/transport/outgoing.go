@@ -18,11 +18,13 @@ const (
 	maxBackoff   = 500 * time.Millisecond
 	idleTimeout  = time.Minute
 
-	// A receiver acknowledges a frame unless it did so within ackInterval. A
-	// sender that has waited patience for that, or for a welcome, hangs up.
+	// A receiver acknowledges a frame once both ackInterval and ackFrames have
+	// passed since it last did; most pairs of a large cluster are nearly silent.
+	// A sender that has waited patience for that, or for a welcome, hangs up.
 	// Left to itself, TCP would take as long to notice that a partition has
 	// healed as the partition had lasted.
 	ackInterval = time.Second
+	ackFrames   = 8
 	patience    = 3 * time.Second
 )
 
@@ -171,6 +173,7 @@ type watchdog struct {
 	timer     *time.Timer
 	owed      bool
 	lastHeard time.Time
+	sent      int // writes since then, each of one frame or more
 }
 
 // newWatchdog starts with an answer owed: the welcome.
@@ -182,7 +185,7 @@ func (w *watchdog) sending() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// The margin allows for the two clocks running at different rates.
-	if !w.owed && time.Since(w.lastHeard) > ackInterval+ackInterval/10 {
+	if w.sent++; !w.owed && w.sent >= ackFrames && time.Since(w.lastHeard) > ackInterval+ackInterval/10 {
 		w.owed = true
 		w.timer.Reset(patience)
 	}
@@ -192,5 +195,5 @@ func (w *watchdog) heard() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.timer.Stop()
-	w.owed, w.lastHeard = false, time.Now()
+	w.owed, w.lastHeard, w.sent = false, time.Now(), 0
 }

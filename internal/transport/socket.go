@@ -21,11 +21,10 @@ type socket struct {
 
 func newSocket(conn net.Conn) (*socket, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
-	s := &socket{Conn: conn, raw: raw}
+	s := &socket{Conn: readQuietly(conn), raw: raw}
 	s.tryWrite = func(fd uintptr) bool {
 		// After any error all is kept, and flush meets that error again.
-		n, _ := syscall.Write(int(fd), s.unsent)
-		s.unsent = s.unsent[max(n, 0):]
+		s.unsent = s.unsent[writeSome(fd, s.unsent):]
 		return true
 	}
 	return s, err

@@ -49,8 +49,7 @@ func churnFigures(r *report.Result) {
 	r.Note("first_minute_lookup_p99_ms", lookupP99(first))
 	r.Note("last_minute_lookup_p99_ms", lookupP99(last))
 	r.AtMost("lookup_p99_ratio", ratio(lookupP99(last), lookupP99(first)), 1.5)
-	writes := []report.Kind{report.Create, report.Close, report.Update}
-	r.AtMost("write_p99_ratio", ratio(last.Waits(writes...).P99, first.Waits(writes...).P99), 1.5)
+	r.AtMost("write_p99_ratio", ratio(last.Waits(report.Writes...).P99, first.Waits(report.Writes...).P99), 1.5)
 	for _, at := range []struct {
 		name   string
 		second int

@@ -211,12 +211,12 @@ func (c *Cluster) calm(ctx context.Context) {
 	}
 }
 
-// total returns a metric's sum over the nodes that answer.
-func (c *Cluster) total(metric string) (sum float64) {
-	for _, url := range c.urls {
-		sum += usage.Scrape(c.web, url)[metric]
+// metrics leaves it to the first part to ask the nodes.
+func (c *Cluster) metrics() usage.Metrics {
+	if c.Part.Index > 0 {
+		return nil
 	}
-	return sum
+	return usage.Scrape(c.web, c.urls)
 }
 
 func (c *Cluster) profileNodes(ctx context.Context, prefix string, length time.Duration) error {

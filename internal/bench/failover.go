@@ -6,17 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/bench/report"
 	"github.com/ledgerline/ledgerline/internal/bench/traffic"
 	"github.com/ledgerline/ledgerline/internal/bench/usage"
-	"github.com/ledgerline/ledgerline/internal/quillmart"
-	"github.com/ledgerline/ledgerline/internal/schema"
-	"github.com/ledgerline/ledgerline/internal/topology"
-	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -24,6 +18,8 @@ const (
 	aftermath = 10
 	// Who leads what is noted this long before it.
 	notice = 2 * time.Second
+
+	fetchesMetric = "ledgerline_index_fetches_total"
 )
 
 // A client writes, and at once queries with its token.
@@ -43,8 +39,8 @@ type Failure struct {
 
 // Failover takes away a node under 60% of the capacity. The run that counts is the worst.
 func (c *Cluster) Failover(ctx context.Context, f Failure) (*report.Result, error) {
-	if f.At < notice || f.At%time.Second != 0 || f.At+aftermath*time.Second > c.Duration {
-		return nil, fmt.Errorf("--fault-at must be whole seconds, at least %v, and leave %d s of --duration", notice, aftermath)
+	if f.At <= notice || f.At%time.Second != 0 || f.At+aftermath*time.Second > c.Duration {
+		return nil, fmt.Errorf("--fault-at must be whole seconds, over %v, and leave %d s of --duration", notice, aftermath)
 	}
 	if (c.local == nil) != (len(f.Lost) > 0) {
 		return nil, errors.New("--addr and --lost go together: name the nodes that you will take away, --fault-at after --start-at")
@@ -75,25 +71,32 @@ func (c *Cluster) Failover(ctx context.Context, f Failure) (*report.Result, erro
 }
 
 func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate float64) (*report.Result, error) {
-	share := min(2*float64(f.Clients)/rate, 0.5)
 	apart, victim := &bystanders{}, -1
+	var fetches [2]float64 // per second, before and after
 	t := c.even("failover", fault, rate, c.Duration)
-	t.mix, t.bystanders = c.Mix.Blend(tokenHolders, share), apart
+	t.mix, t.bystanders = c.Mix.Blend(tokenHolders, min(2*float64(f.Clients)/rate, 0.5)), apart
 	t.during = func(ctx context.Context, start time.Time) error {
-		if c.local == nil {
-			c.logf("take %v away at %s", f.Lost, start.Add(f.At).Format("15:04:05.000"))
-			sleepUntil(ctx, start.Add(f.At-notice))
-			return apart.learn(ctx, c, f.Lost)
+		at, lost, first := start.Add(f.At), f.Lost, c.metrics()
+		if c.local != nil {
+			victim = c.busiest(ctx, at.Add(-notice))
+			lost = []string{c.local.Nodes()[victim].Name}
 		}
-		victim = c.busiest(ctx, start.Add(f.At-notice))
-		if err := apart.learn(ctx, c, []string{c.local.Nodes()[victim].Name}); err != nil {
+		c.logf("%v to be lost at %s", lost, at.Format("15:04:05.000"))
+		sleepUntil(ctx, at.Add(-notice))
+		if err := apart.learn(ctx, c, lost); err != nil {
 			return err
 		}
-		if sleepUntil(ctx, start.Add(f.At)); fault == "kill" {
+		before, since := c.metrics(), time.Now()
+		fetches[0] = before.Since(first, fetchesMetric) / since.Sub(start).Seconds()
+		switch sleepUntil(ctx, at); fault {
+		case "kill":
 			c.local.Kill(victim)
-		} else {
+		case "freeze":
 			c.local.Freeze(victim)
 		}
+		sleepUntil(ctx, at.Add(aftermath*time.Second))
+		took := time.Since(since).Seconds()
+		fetches[1] = c.metrics().Since(before, fetchesMetric) / took
 		return nil
 	}
 	result, err := c.measure(ctx, t)
@@ -103,6 +106,8 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 	result.EventAt = int(f.At / time.Second)
 	failoverFigures(result)
 	result.Note("token_queries_per_s", float64(result.Ops[report.TokenList.String()].Count)/c.Duration.Seconds())
+	result.Note("fetches_per_s_before", fetches[0])
+	result.Note("fetches_per_s_after", fetches[1])
 	printFailover(result, c.Log)
 
 	switch fault {
@@ -133,11 +138,10 @@ func (c *Cluster) busiest(ctx context.Context, until time.Time) int {
 
 func failoverFigures(r *report.Result) {
 	next := r.Series.Cut(r.EventAt, r.EventAt+aftermath)
-	lookups := []report.Kind{report.Login, report.List, report.TokenList}
-	for _, kind := range lookups {
+	for _, kind := range report.Lookups {
 		r.AtMost(kind.String()+"_p99_ms", next.Waits(kind).P99, 25)
 	}
-	r.AtMost("worst_second_p99_ms", next.WorstP99(lookups...), 500)
+	r.AtMost("worst_second_p99_ms", next.WorstP99(report.Lookups...), 500)
 	r.AtMost("slowest_token_holder_ms", next.Waits(report.TokenOutcome).Max, 2000)
 	var apart, slow float64
 	for _, kind := range []report.Kind{report.LoginApart, report.ListApart, report.TokenListApart} {
@@ -155,62 +159,4 @@ func failoverFigures(r *report.Result) {
 func printFailover(r *report.Result, out io.Writer) {
 	r.PrintSeconds(out, r.EventAt-1, r.EventAt+aftermath,
 		report.Login, report.List, report.TokenList, report.Create, report.Close, report.LoginApart, report.ListApart)
-}
-
-// bystanders holds that a lookup involves a lost node if that led its index
-// shard, its account's shard, or its token's. The rows of a page may involve it
-// too, but a client cannot know which are checked, so that is no excuse.
-type bystanders struct{ atomic.Pointer[routes] }
-
-type routes struct {
-	// The shards that lost nodes led.
-	lost             map[uint32]bool
-	accounts, orders *api.Table
-	emails, listings *api.Index
-	email, merchant  *schema.Index
-}
-
-func (b *bystanders) learn(ctx context.Context, c *Cluster, names []string) error {
-	catalog, err := c.client.Catalog(ctx)
-	if err != nil {
-		return err
-	}
-	status, err := c.client.Status(ctx, &api.StatusRequest{})
-	if err != nil {
-		return err
-	}
-	view := new(topology.View).Apply(catalog)
-	for _, name := range names {
-		if !slices.ContainsFunc(view.Nodes(), func(n *api.Node) bool { return n.Name == name }) {
-			return fmt.Errorf("no node is named %q", name)
-		}
-	}
-	r := &routes{lost: map[uint32]bool{}, accounts: view.TableNamed(quillmart.Accounts), orders: view.TableNamed(quillmart.Orders)}
-	r.emails, r.listings = topology.IndexNamed(r.accounts, quillmart.ByEmail), topology.IndexNamed(r.orders, quillmart.OpenByMerchant)
-	r.email, r.merchant = schema.NewIndex(r.accounts, r.emails.Definition), schema.NewIndex(r.orders, r.listings.Definition)
-	for _, s := range status.Shards {
-		r.lost[s.Shard.Id] = slices.Contains(names, view.Node(s.Leader).GetName())
-	}
-	b.Store(r)
-	return nil
-}
-
-func (b *bystanders) Login(email string, account int64) bool {
-	r := b.Load()
-	return r != nil && !r.lostValue(r.emails, r.email, record.Text(email)) && !r.lostRecord(r.accounts, account)
-}
-
-func (b *bystanders) List(merchant, order int64) bool {
-	r := b.Load()
-	return r != nil && !r.lostValue(r.listings, r.merchant, record.Int(merchant)) && !r.lostRecord(r.orders, order)
-}
-
-func (r *routes) lostValue(index *api.Index, compiled *schema.Index, v record.Value) bool {
-	value, _ := compiled.Value(record.Doc{}.With(index.Definition.Partition[0], v)) // it is the one field
-	return r.lost[schema.BucketShard(index.Ranges, value, 0)]
-}
-
-func (r *routes) lostRecord(table *api.Table, id int64) bool {
-	key, _ := schema.Key(table, record.Doc{}.With(table.Key[0], record.Int(id)))
-	return id != 0 && r.lost[table.Ranges[topology.Locate(table.Ranges, schema.Hash(key))].Shard]
 }

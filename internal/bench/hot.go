@@ -1,12 +1,16 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/keys"
+	"github.com/ledgerline/ledgerline/internal/quillmart"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // Hot runs the mix with by_status, first with spreading off and then with it on.
@@ -41,11 +45,15 @@ type sighting struct {
 	*api.IndexStatusReply
 }
 
-func (s sighting) width() (widest uint32) {
+// width returns over how many buckets status=open is spread.
+func (s sighting) width() uint32 {
+	open, _ := keys.Append(nil, record.Text(quillmart.Open))
 	for _, spread := range s.Spreads {
-		widest = max(widest, spread.Width)
+		if bytes.Equal(spread.Value, open) {
+			return spread.Width
+		}
 	}
-	return max(widest, 1)
+	return 1
 }
 
 func (c *Cluster) heat(ctx context.Context, name string) (*report.Result, error) {
@@ -65,7 +73,7 @@ func (c *Cluster) heat(ctx context.Context, name string) (*report.Result, error)
 	}
 
 	first, last := seen[0], seen[len(seen)-1]
-	writes := r.Series.Waits(report.Create, report.Close, report.Update, report.Signup, report.ChangeEmail)
+	writes := r.Series.Waits(report.Writes...)
 	r.Note("writes_on_open_percent", percent(r.Series.Waits(report.Create, report.Close).Count, writes.Count))
 	r.Note("writes_failed_percent", percent(writes.Errors, writes.Count))
 	var lag uint32
@@ -88,7 +96,7 @@ func (c *Cluster) heat(ctx context.Context, name string) (*report.Result, error)
 	return r, nil
 }
 
-// widened returns the seconds until some value was spread so widely, or else those of the whole run.
+// widened returns the seconds until the value was spread so widely, or else those of the whole run.
 func widened(seen []sighting, width uint32) float64 {
 	for _, s := range seen {
 		if s.width() >= width {

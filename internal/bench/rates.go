@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/bench/report"
-	"github.com/ledgerline/ledgerline/internal/bench/traffic"
 )
 
 const (
@@ -153,40 +152,6 @@ func (r *Runner) share(ctx context.Context, share float64) (float64, error) {
 		r.Capacity = math.Round(found.Offered)
 	}
 	return share * r.Capacity, nil
-}
-
-// Overload offers twice the capacity, and then 60% of it. Here --rate is another name for --capacity.
-func (r *Runner) Overload(ctx context.Context) (*report.Result, error) {
-	capacity, err := r.share(ctx, 1)
-	if err != nil {
-		return nil, err
-	}
-	t := r.even("overload", "", 2*capacity, r.Duration)
-	t.phases = append(t.phases, traffic.Phase{Rate: 0.6 * capacity, Duration: 15 * time.Second})
-	result, err := r.measure(ctx, t)
-	if err != nil {
-		return nil, err
-	}
-	result.EventAt = int(r.Duration / time.Second)
-	overloadFigures(result)
-	return result, nil
-}
-
-func overloadFigures(r *report.Result) {
-	over, after := r.Series[:r.EventAt], r.Series[r.EventAt:]
-	lookups := over.Waits(report.Login, report.List, report.TokenList)
-	writes := over.Waits(report.Create, report.Close, report.Update, report.Signup, report.ChangeEmail)
-	refusals := over.Waits(report.Refusal)
-	capacity := float64(lookups.Count+writes.Count) / float64(2*len(over))
-
-	r.AtLeast("served_percent_of_capacity", 100*over.Rate()/capacity, 80)
-	r.AtLeast("lookups_served_percent", 100-percent(lookups.Errors, lookups.Count), math.Floor(100-percent(writes.Errors, writes.Count)))
-	r.Note("writes_served_percent", 100-percent(writes.Errors, writes.Count))
-	r.Note("lookup_p99_ms", lookups.P99)
-	r.Note("refused_as_overloaded", float64(refusals.Count))
-	r.AtMost("failed_in_other_ways", float64(lookups.Errors+writes.Errors-refusals.Count), 0)
-	r.Note("refusal_p99_ms", refusals.P99)
-	r.AtMost("limits_hold_again_after_s", float64(after.Recovery()), 5)
 }
 
 func percent(part, whole int64) float64 { return 100 * float64(part) / float64(max(whole, 1)) }

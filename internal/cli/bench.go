@@ -84,12 +84,15 @@ func failoverCommand() *cobra.Command {
 func hotCommand() *cobra.Command {
 	s := newScenario("hot", "Run the mix with by_status, with spreading off and then on")
 	s.options.Rate, s.options.Warmup = 30_000, 0 // the value turns hot as measuring starts
+	s.options.Size.Orders = 150_000              // with more, the build would spread the value before it is hot
 	s.options.Mix[report.List] -= 2
 	s.options.Mix[report.StatusList] = 2
 	cmd := s.command((*bench.Cluster).Hot)
-	limit := cmd.Flags().Float64("shard-limit", 0.15, "an index shard takes this share of --rate at most; with --addr, set the nodes' --index-rate-limit yourself")
+	limit := cmd.Flags().Float64("shard-limit", 0.15, "an index shard takes this share of --rate at most; with --addr, set the nodes' --index-rate-limit and --hot-rate yourself")
 	cmd.PreRun = func(*cobra.Command, []string) {
-		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", *limit*s.options.Rate)}
+		// Each new entry is deleted again, so a value is hot when it takes half of what a shard can.
+		changes := *limit * s.options.Rate
+		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", changes), fmt.Sprintf("--hot-rate=%.0f", changes/4)}
 	}
 	return cmd
 }

@@ -255,8 +255,8 @@ func (h *Host) Reports() (reports []*wire.Report, replicas int) {
 
 // Stats counts what the host has done since it started.
 type Stats struct {
-	Elections, Entries, Commands, Confirms uint64
-	SnapshotsSent, SnapshotsInstalled      uint64
+	Elections, Entries, Commands, Confirms, Fetches uint64
+	SnapshotsSent, SnapshotsInstalled               uint64
 	// Refused counts clients' requests, and Dropped peers' frames, that met a full lane.
 	Refused, Dropped uint64
 	// LaneDelay is how long work now waits for the busiest lane.
@@ -269,7 +269,7 @@ func (h *Host) Stats() Stats {
 	stats := Stats{
 		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Confirms: c.Confirms.Load(),
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
-		Refused: h.refused.Load(), Dropped: h.dropped.Load(),
+		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 	}
 	for _, w := range h.workers {
 		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())

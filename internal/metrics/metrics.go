@@ -80,6 +80,7 @@ func (s scrape) host(h host.Stats) {
 	s.counter("raft_entries", "Raft entries proposed.", h.Entries)
 	s.counter("raft_commands", "Commands proposed; an entry holds many.", h.Commands)
 	s.counter("raft_confirms", "Rounds that confirmed a leader for reads.", h.Confirms)
+	s.counter("index_fetches", "Fetches that index shards have sent to base shards.", h.Fetches)
 	s.counter("snapshots_sent", "Snapshots sent to replicas that are new or far behind.", h.SnapshotsSent)
 	s.counter("snapshots_installed", "Snapshots received.", h.SnapshotsInstalled)
 	s.counter("requests_shed", "Requests refused because a lane or the log was behind.", h.Refused)

@@ -173,6 +173,9 @@ func (e env) After(d time.Duration, f func()) {
 }
 
 func (e env) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	if req.GetFetch() != nil {
+		e.r.set.Counters.Fetches.Add(1)
+	}
 	e.r.set.Router.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
 			done(reply)

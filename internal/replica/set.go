@@ -50,7 +50,7 @@ type Site struct {
 
 // Counters count what a node's replicas have done.
 type Counters struct {
-	Elections, Entries, Commands, Confirms, SnapshotsSent, SnapshotsInstalled atomic.Uint64
+	Elections, Entries, Commands, Confirms, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
 }
 
 // Set is the replicas of one lane. All their writes of one turn go to the log

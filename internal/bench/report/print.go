@@ -59,7 +59,7 @@ func (r *Result) printWaits(out io.Writer) {
 // Line describes a run in one line.
 func (r *Result) Line() string {
 	var writes float64
-	for kind := Create; kind < Operations; kind++ {
+	for _, kind := range Writes {
 		writes = max(writes, r.Ops[kind.String()].P99)
 	}
 	verdict := "limits hold"

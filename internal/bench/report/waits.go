@@ -46,6 +46,12 @@ const (
 	Operations = Visible
 )
 
+// The operations of the mix that read, and those that write.
+var (
+	Lookups = []Kind{Login, List, TokenList}
+	Writes  = []Kind{Create, Close, Update, Signup, ChangeEmail}
+)
+
 var names = [kinds]string{
 	"login", "list", "token_list", "status_list", "create", "close", "update", "signup", "change_email",
 	"visible", "status_visible", "late", "refusal", "token_outcome", "login_apart", "list_apart", "token_list_apart",

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 )
 
 // Reading has the CPU seconds used so far, and the bytes in use now.
@@ -102,46 +102,61 @@ const (
 	scrapeTimeout = 2 * time.Second
 )
 
-// Remote meters nodes through their /metrics. It knows nothing of disks.
+// Remote meters nodes through their /metrics. Its figure for disks leaves out the Raft log.
 type Remote struct {
 	// URLs are the nodes' HTTP roots.
 	URLs []string
 	Web  *http.Client
 
-	last map[string]Reading
+	last Metrics
 	cpu  float64
 }
 
 // Cheap implements Meter.
 func (*Remote) Cheap() bool { return false }
 
-// Read implements Meter. A node's CPU counts only between two readings that it answered.
-func (m *Remote) Read() (total Reading) {
-	readings := make([]Reading, len(m.URLs))
-	var wg sync.WaitGroup
-	for first := range scrapers {
-		wg.Go(func() {
-			for i := first; i < len(m.URLs); i += scrapers {
-				metrics := Scrape(m.Web, m.URLs[i])
-				readings[i] = Reading{CPU: metrics["process_cpu_seconds_total"], RSS: int64(metrics["process_resident_memory_bytes"])}
-			}
-		})
+// Read implements Meter.
+func (m *Remote) Read() Reading {
+	now := Scrape(m.Web, m.URLs)
+	m.cpu += now.Since(m.last, "process_cpu_seconds_total")
+	m.last = now
+	total := Reading{CPU: m.cpu}
+	for _, node := range now {
+		total.RSS += int64(node["process_resident_memory_bytes"])
+		total.Disk += int64(node["ledgerline_engine_disk_bytes"])
 	}
-	wg.Wait()
-	now := map[string]Reading{}
-	for i, r := range readings {
-		if before := m.last[m.URLs[i]].CPU; before > 0 && r.CPU > before {
-			m.cpu += r.CPU - before
-		}
-		now[m.URLs[i]] = r
-		total.RSS += r.RSS
-	}
-	m.last, total.CPU = now, m.cpu
 	return total
 }
 
-// Scrape returns a node's metrics, each summed over its labels, or nothing if the node is silent.
-func Scrape(web *http.Client, url string) map[string]float64 {
+// Metrics has each node's metrics, each summed over its labels. A silent node has none.
+type Metrics []map[string]float64
+
+// Since returns how much a counter has grown on the nodes that answered both times.
+func (m Metrics) Since(before Metrics, counter string) (growth float64) {
+	for i := range before {
+		if old, ok := before[i][counter]; ok {
+			growth += max(0, m[i][counter]-old)
+		}
+	}
+	return growth
+}
+
+// Scrape asks many nodes at once.
+func Scrape(web *http.Client, urls []string) Metrics {
+	all := make(Metrics, len(urls))
+	var group errgroup.Group
+	group.SetLimit(scrapers)
+	for i, url := range urls {
+		group.Go(func() error {
+			all[i] = scrape(web, url)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return all
+}
+
+func scrape(web *http.Client, url string) map[string]float64 {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)

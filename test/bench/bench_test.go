@@ -1,0 +1,65 @@
+// Package bench_test runs the benchmark's commands on real nodes, for their answers and not their speed.
+package bench_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+const small = " --seed 7 --accounts 200 --orders 1000 --merchants 20 --rate 200 --duration 2s --warmup 0s --timeout 30s" +
+	" --account-shards 2 --order-shards 4 --email-shards 2 --merchant-shards 2 --status-shards 2"
+
+// bench returns the path of the results.
+func bench(t *testing.T, line string) string {
+	path := filepath.Join(t.TempDir(), "result.json")
+	args := strings.Fields("bench " + line + " --json " + path)
+	if out, err := exec.CommandContext(t.Context(), localtest.Binary(t), args...).CombinedOutput(); err != nil {
+		t.Errorf("ledgerline bench %s: %v\n%s", line, err, out)
+	}
+	return path
+}
+
+func expectRight(t *testing.T, path string) *report.Result {
+	t.Helper()
+	r, err := report.Read(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if login := r.Ops["login"]; r.WrongAnswers > 0 || !r.Audited || login.Count == login.Errors {
+		t.Errorf("%s; audited %v; errors %v", r.Line(), r.Audited, r.ErrorExamples)
+	}
+	return r
+}
+
+func TestSteadyOnItsOwnCluster(t *testing.T) {
+	expectRight(t, bench(t, "steady --nodes 3"+small))
+}
+
+func TestLoadOnceAndRunManyTimes(t *testing.T) {
+	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
+	bench(t, "load --part 1/2"+flags)
+	bench(t, "load --part 2/2"+flags)
+	flags += " --loaded"
+	expectRight(t, bench(t, "backfill"+flags))
+
+	var paths [2]string
+	var wg sync.WaitGroup
+	start := time.Now().Unix() + 10
+	for i := range paths {
+		wg.Go(func() { paths[i] = bench(t, fmt.Sprintf("steady --part %d/2 --start-at %d %s", i+1, start, flags)) })
+	}
+	wg.Wait()
+	merged := expectRight(t, bench(t, "merge "+strings.Join(paths[:], " ")))
+	if sum := expectRight(t, paths[0]).Offered + expectRight(t, paths[1]).Offered; merged.Offered != sum {
+		t.Errorf("the parts offered %v a second, but merged they offered %v", sum, merged.Offered)
+	}
+}

@@ -7,13 +7,13 @@ import (
 )
 
 // A change is stored as its effects: the entries before and after, each with its
-// destination. That is all of the two records that any index needs.
+// destination. That is all of the two records that any index needs. The changes
+// between two saves make one run, under one key:
+//
+//	the bytes ever logged before it (8) | wire.Run
 
-const (
-	// A fetch reads at most so many changes, and returns about so many bytes.
-	maxChangesRead = 1024
-	maxFeedBytes   = 128 << 10
-)
+// A fetch reads about so many bytes of runs at most.
+const maxBytesRead = 128 << 10
 
 func changeKey(dst []byte, lsn uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, changePrefix), lsn)
@@ -27,9 +27,20 @@ func (m *machine) appendChange(c *wire.Commit) {
 		e.Version, e.Attempt = m.state.Lsn, c.Attempt
 		m.lastEffect[e.Shard] = m.state.Lsn
 	}
-	m.key = changeKey(m.key[:0], m.state.Lsn)
-	m.set(m.key, &wire.Change{Effects: c.Effects, Offset: m.state.LogEnd})
-	m.state.LogEnd += uint64(len(m.value))
+	if len(m.run) == 0 {
+		m.run = binary.BigEndian.AppendUint64(m.run, m.state.LogEnd)
+	}
+	before := len(m.run)
+	m.run, m.runEnd = wire.Append(m.run, &wire.Run{Effects: c.Effects}), m.state.Lsn
+	m.state.LogEnd += uint64(len(m.run) - before)
+}
+
+// storeRun puts the open run into the batch that is about to be saved.
+func (m *machine) storeRun() {
+	if len(m.run) > 0 {
+		m.space.Set(changeKey(nil, m.runEnd), m.run)
+		m.run = m.run[:0]
+	}
 }
 
 // feed returns what the changes after an LSN do to one of a build's shards.
@@ -42,22 +53,26 @@ func (m *machine) feed(b *build, to uint32, after uint64) *wire.Feed {
 	if from < m.state.Trimmed {
 		return &wire.Feed{After: after, Through: m.state.Trimmed, Trimmed: true}
 	}
-	read, size := 0, 0
-	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
-		if read++; read > maxChangesRead || size > maxFeedBytes {
-			feed.Through, feed.Floor, feed.More = binary.BigEndian.Uint64(key[1:])-1, nil, true
-			return false
-		}
-		var change wire.Change
-		wire.MustDecode(&change, value)
-		for _, e := range change.Effects {
-			if e.Shard == to {
+	read := 0
+	collect := func(stored []byte) {
+		var run wire.Run
+		wire.MustDecode(&run, stored[8:])
+		for _, e := range run.Effects {
+			if e.Shard == to && e.Version > from {
 				feed.Effects = append(feed.Effects, e.CloneVT())
-				size += e.SizeVT()
 			}
 		}
-		return true
+		read += len(stored)
+	}
+	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
+		if collect(value); read > maxBytesRead {
+			feed.Through, feed.Floor, feed.More = binary.BigEndian.Uint64(key[1:]), nil, true
+		}
+		return !feed.More
 	})
+	if !feed.More && len(m.run) > 0 {
+		collect(m.run)
+	}
 	return feed
 }
 
@@ -66,13 +81,12 @@ func (m *machine) trim(through uint64) {
 	if through <= s.Trimmed || through > s.Lsn {
 		return
 	}
+	m.storeRun()
 	// Ranges that only touch are far cheaper for the engine than ones that overlap.
 	m.space.DeleteRange(changeKey(nil, s.Trimmed+1), changeKey(nil, through+1))
 	s.Trimmed, s.LogStart = through, s.LogEnd
 	m.space.Scan(changeKey(nil, through+1), []byte{changePrefix + 1}, false, func(_, value []byte) bool {
-		var first wire.Change
-		wire.MustDecode(&first, value)
-		s.LogStart = first.Offset
+		s.LogStart = binary.BigEndian.Uint64(value)
 		return false
 	})
 }

@@ -34,7 +34,7 @@ import (
 
 // The first byte of each key in the space.
 const (
-	changePrefix = 'c' // + LSN → wire.Change
+	changePrefix = 'c' // + the last LSN of a run → its changes
 	tablePrefix  = 'd' // → api.Table
 	resultPrefix = 'i' // + epoch + request → wire.Result
 	recordPrefix = 'r' // + key → wire.Stored
@@ -60,6 +60,10 @@ type machine struct {
 	// that is absent it is openedAt. Not replicated: it only saves reads.
 	lastEffect map[uint32]uint64
 	openedAt   uint64
+
+	// The changes that are not yet in the space, and the last one's LSN.
+	run    []byte
+	runEnd uint64
 
 	key, value []byte // scratch
 }
@@ -87,7 +91,10 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 	return m
 }
 
-func (m *machine) State() []byte { return wire.Encode(m.state) }
+func (m *machine) State() []byte {
+	m.storeRun()
+	return wire.Encode(m.state)
+}
 
 // Begin raises the floor past every attempt of an earlier leader.
 func (m *machine) Begin(term uint64) { m.state.Floor = &wire.Attempt{Term: term} }
@@ -129,6 +136,9 @@ func (m *machine) commit(c *wire.Commit) bool {
 	switch c.Op {
 	case wire.Commit_CREATE:
 		m.state.Rows++
+		if bytes.Compare(c.Key, m.state.LastKey) > 0 {
+			m.state.LastKey = bytes.Clone(c.Key)
+		}
 		fallthrough
 	case wire.Commit_REPLACE:
 		m.set(m.recordKey(c.Key), &wire.Stored{Version: m.state.Lsn, Record: c.Record, Widths: c.Widths})
@@ -186,7 +196,10 @@ func (m *machine) build(id uint32) *build {
 // read returns a record, whose version is 0 if it is absent.
 func (m *machine) read(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
-	wire.MustDecode(stored, m.space.Get(m.recordKey(key)))
+	// Keys often rise with time, and the engine is as slow to miss as to find.
+	if bytes.Compare(key, m.state.LastKey) <= 0 {
+		wire.MustDecode(stored, m.space.Get(m.recordKey(key)))
+	}
 	return stored
 }
 

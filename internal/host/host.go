@@ -163,12 +163,14 @@ func (h *Host) Receive(from uint32, data []byte) error {
 	if err := frame.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("frame from node %d: %w", from, err)
 	}
-	h.distribute(from, frame.Envelopes)
+	h.distribute(from, frame.Envelopes, (*lane.Lane).Do)
 	return nil
 }
 
-// distribute posts envelopes to their lanes, one post for each lane.
-func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
+// distribute gives envelopes to their lanes, one post for each lane. The last lane gets it through handLast.
+func (h *Host) distribute(from uint32, envelopes []*wire.Envelope, handLast func(*lane.Lane, func())) {
+	var last *port
+	var work func()
 	for _, p := range h.ports {
 		mine := func(e *wire.Envelope) bool { return h.portOf(e.ToShard) == p }
 		if !slices.ContainsFunc(envelopes, mine) {
@@ -178,13 +180,19 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 			h.dropped.Add(1)
 			continue
 		}
-		p.lane.Post(func() {
+		if last != nil {
+			last.lane.Post(work)
+		}
+		last, work = p, func() {
 			for _, e := range envelopes {
 				if mine(e) {
 					p.receive(from, e)
 				}
 			}
-		})
+		}
+	}
+	if last != nil {
+		handLast(last.lane, work)
 	}
 }
 

@@ -39,18 +39,27 @@ type port struct {
 	outboxes map[uint32]*outbox
 	filled   []*outbox
 	local    []*wire.Envelope
+	pace     pace
 }
 
 type outbox struct {
-	node  uint32
-	frame []byte
+	node   uint32
+	frame  []byte
+	urgent bool
 }
 
-func newPort(h *Host, flush func()) *port {
+func newPort(h *Host, flush func(paced bool) (more bool)) *port {
 	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, outboxes: map[uint32]*outbox{}}
 	p.lane = lane.New(h.cfg.Clock, h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, func() {
-		flush()
-		p.flush()
+		due := p.pace.due(p.lane.Now())
+		more := flush(due)
+		if worked := p.flush(due); due && worked {
+			p.pace.spend(p.lane.Now())
+		}
+		if !due && (more || len(p.filled) > 0) && !p.pace.armed {
+			p.pace.armed = true
+			p.lane.After(p.pace.wait(p.lane.Now()), func() { p.pace.armed = false })
+		}
 	})
 	p.router = route.New(p.lane, p)
 	h.ports = append(h.ports, p)
@@ -91,6 +100,7 @@ func (p *port) Send(node uint32, e *wire.Envelope) {
 	if len(box.frame) == 0 {
 		p.filled = append(p.filled, box)
 	}
+	box.urgent = box.urgent || urgent(e)
 	size := e.SizeVT()
 	frame := protowire.AppendVarint(protowire.AppendTag(box.frame, 1, protowire.BytesType), uint64(size))
 	box.frame = slices.Grow(frame, size)[:len(frame)+size]
@@ -99,20 +109,25 @@ func (p *port) Send(node uint32, e *wire.Envelope) {
 	}
 }
 
-func (p *port) flush() {
-	for _, box := range p.filled {
+func (p *port) flush(all bool) (paced bool) {
+	p.filled = slices.DeleteFunc(p.filled, func(box *outbox) bool {
+		if !all && !box.urgent {
+			return false
+		}
+		paced = paced || !box.urgent
 		if box.node != 0 {
 			p.host.cfg.Network.Send(box.node, box.frame)
 		}
-		if box.frame = box.frame[:0]; cap(box.frame) > keepOutbox {
+		if box.frame, box.urgent = box.frame[:0], false; cap(box.frame) > keepOutbox {
 			box.frame = nil
 		}
-	}
-	p.filled = p.filled[:0]
+		return true
+	})
 	if len(p.local) > 0 {
-		p.host.distribute(p.host.cfg.Node, p.local)
+		p.host.distribute(p.host.cfg.Node, p.local, (*lane.Lane).Post)
 		p.local = nil
 	}
+	return paced
 }
 
 func (p *port) receive(from uint32, e *wire.Envelope) {

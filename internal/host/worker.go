@@ -41,7 +41,7 @@ type status struct {
 
 func newWorker(h *Host) *worker {
 	w := &worker{}
-	w.port = newPort(h, func() { w.replicas.Flush() })
+	w.port = newPort(h, func(due bool) bool { return w.replicas.Flush(due) })
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open,

@@ -58,7 +58,6 @@ func (m *machine) applyEffect(source int, e *wire.Effect) {
 	if e.Op == wire.Effect_RELEASE || !m.covers(source) && m.newestVersion(source, e.Key) >= e.Version {
 		return
 	}
-	m.heads.apply(e)
 	m.key = entryKey(m.key[:0], e.Key)
 	m.value = binary.AppendUvarint(m.value[:0], e.Version)
 	if e.Op == wire.Effect_PUT {

@@ -10,7 +10,7 @@ import (
 )
 
 // Most queries want one end of a value: its newest or its oldest. A leader keeps
-// those ends in memory, and every applied effect updates them, so they are
+// those ends in memory, and every effect that is shown updates them, so they are
 // exact. Besides saving the engine's seeks, this steps over a queue's deleted
 // keys once instead of at every query.
 
@@ -52,7 +52,7 @@ func newHeads(limit int) *heads { return &heads{young: map[string]*ends{}, limit
 
 // apply keeps the heads of an effect's value exact.
 func (hs *heads) apply(e *wire.Effect) {
-	if hs == nil {
+	if e.Op == wire.Effect_RELEASE {
 		return
 	}
 	value := e.Key[:e.SortAt]
@@ -178,11 +178,11 @@ func (h *head) insert(at int, e entry) {
 	h.rows[at] = r
 }
 
-// scanPlan is scanEntries for what is left of a query. The entries have no versions.
-func (m *machine) scanPlan(p *schema.Plan, lo, hi []byte, visit func(entry) bool) {
-	h := m.heads.of(p)
+// scanPlan is scanShown for what is left of a query. The entries have no versions.
+func (l *leader) scanPlan(p *schema.Plan, lo, hi []byte, visit func(entry) bool) {
+	h := l.heads.of(p)
 	if h == nil {
-		m.scanEntries(lo, hi, p.Descending, visit)
+		l.scanShown(lo, hi, p.Descending, visit)
 		return
 	}
 	for i := len(h.rows) - 1; i >= 0; i-- {
@@ -207,7 +207,7 @@ func (m *machine) scanPlan(p *schema.Plan, lo, hi []byte, visit func(entry) bool
 		return
 	}
 	before, growing, stopped := cap(h.data), near >= 0, false
-	m.scanEntries(lo, hi, p.Descending, func(e entry) bool {
+	l.scanShown(lo, hi, p.Descending, func(e entry) bool {
 		if growing = growing && len(h.rows) < maxHeadRows && h.live+len(e.key)+len(e.fields) <= maxHeadBytes; growing {
 			h.insert(0, e)
 			if p.Descending {
@@ -222,5 +222,5 @@ func (m *machine) scanPlan(p *schema.Plan, lo, hi []byte, visit func(entry) bool
 	if growing && !stopped && far <= 0 {
 		h.hi = append(h.hi[:0], h.lo...) // Nothing lies beyond.
 	}
-	m.heads.size += cap(h.data) - before
+	l.heads.size += cap(h.data) - before
 }

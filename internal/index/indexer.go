@@ -43,7 +43,7 @@ type source struct {
 	received uint64
 	// reached is the checkpoint as queries see it: the entries reflect all up to here.
 	reached uint64
-	queued  int // feeds in the intake
+	queued  int // feeds in the intake that are not yet shown
 	inStep  bool
 	// behindSince is when the source last said that it has more; 0 if it has not.
 	behindSince time.Duration

@@ -18,21 +18,28 @@ const (
 	healthyLag = 2 * time.Second
 	// A shard whose log has not moved for this long is out of service, not overloaded.
 	stalledAfter = 3 * shard.TickInterval
+	// Pieces are logged at the next tick, or when so many have gathered.
+	logPieces = 64
+	// Queries see at most about so many effects that are not yet applied.
+	maxTakenEffects = 2048
 )
 
 // intake is the queue of feeds between the network and the log, in order of
 // arrival. How long they stay in it is the backlog that sources are told of.
 type intake struct {
-	pending  []*piece // the first `handed` of them are proposed
-	handed   int
-	bytes    int
-	effects  int
-	allowed  float64 // under Options.MaxChangesPerSecond
-	drained  int     // effects applied since the last tick
-	rate     float64 // effects a second, while there was a queue
-	tickedAt time.Duration
-	movedAt  time.Duration // the last tick that saw the log move, or nothing wait for it
-	backlog  time.Duration
+	// The first `taken` pieces are past the shard's limits, and the first
+	// `proposed` of those are on their way into the log.
+	pending         []*piece
+	proposed, taken int
+	takenEffects    int
+	bytes           int
+	effects         int
+	allowed         float64 // under Options.MaxChangesPerSecond
+	drained         int     // effects applied since the last tick
+	rate            float64 // effects a second, while there was a queue
+	tickedAt        time.Duration
+	movedAt         time.Duration // the last tick that saw the log move, or nothing wait for it
+	backlog         time.Duration
 }
 
 type piece struct {
@@ -60,46 +67,61 @@ func (x *indexer) enqueue(s *source, feed *wire.Feed, proof *stamp, logged bool)
 	p := &piece{source: s, feed: feed, proof: proof, logged: logged, size: feed.SizeVT(), arrived: x.term.Now()}
 	x.pending, x.bytes, x.effects = append(x.pending, p), x.bytes+p.size, x.effects+len(feed.Effects)
 	s.queued++
-	x.hand()
+	x.takeIn()
 }
 
-// hand proposes as much as the shard may take.
-func (x *indexer) hand() {
-	for x.handed < len(x.pending) && (x.options.MaxChangesPerSecond == 0 || x.allowed > 0) {
-		p := x.pending[x.handed]
-		x.handed++
+// takeIn takes as many pieces as the shard may.
+func (x *indexer) takeIn() {
+	for x.taken < len(x.pending) && x.takenEffects < maxTakenEffects && (x.options.MaxChangesPerSecond == 0 || x.allowed > 0) {
+		p := x.pending[x.taken]
+		x.taken++
+		x.takenEffects += len(p.feed.Effects)
 		x.allowed -= float64(len(p.feed.Effects))
-		if p.logged {
+		if !x.unique() {
+			x.show(p)
+		}
+	}
+	if x.unique() || x.taken-x.proposed >= logPieces || x.taken < len(x.pending) {
+		x.logTaken()
+	}
+}
+
+func (x *indexer) logTaken() {
+	for ; x.proposed < x.taken; x.proposed++ {
+		if p := x.pending[x.proposed]; p.logged {
 			x.propose(&wire.IndexCommand{Source: uint32(p.source.position), Feed: p.feed}, x.applied)
 		}
 	}
-	x.passUnlogged()
+	x.popUnlogged()
 }
 
 func (x *indexer) applied(followedOn any) {
 	if !followedOn.(bool) {
 		panic("a feed that this leader put in order left a gap")
 	}
-	x.noteArrivals(x.pending[0].source.shard, x.pending[0].feed.Effects)
 	x.pop()
-	x.passUnlogged()
+	x.popUnlogged()
+	if x.taken < len(x.pending) {
+		x.takeIn()
+	}
 }
 
-func (x *indexer) passUnlogged() {
-	for x.handed > 0 && !x.pending[0].logged {
+func (x *indexer) popUnlogged() {
+	for x.proposed > 0 && !x.pending[0].logged {
 		x.pop()
 	}
 }
 
 func (x *indexer) pop() {
-	p := x.pending[0]
+	p, effects := x.pending[0], len(x.pending[0].feed.Effects)
 	x.pending[0], x.pending = nil, x.pending[1:]
-	x.handed--
+	x.proposed--
+	x.taken--
 	x.movedAt = x.tickedAt
-	x.bytes, x.effects, x.drained = x.bytes-p.size, x.effects-len(p.feed.Effects), x.drained+len(p.feed.Effects)
-	p.source.queued--
-	x.reach(p.source, p.feed.Through, p.proof)
-	if !p.source.inStep {
+	x.bytes, x.effects, x.takenEffects, x.drained = x.bytes-p.size, x.effects-effects, x.takenEffects-effects, x.drained+effects
+	if x.unique() {
+		x.show(p)
+	} else if !p.source.inStep {
 		x.chase(p.source)
 	}
 }
@@ -122,10 +144,11 @@ func (x *indexer) tickIntake(now time.Duration) {
 	elapsed := min(now-x.tickedAt, 4*shard.TickInterval).Seconds()
 	limit := float64(x.options.MaxChangesPerSecond)
 	x.allowed = min(x.allowed+limit*elapsed, 2*limit*shard.TickInterval.Seconds())
-	if x.handed == 0 {
+	if x.proposed == 0 {
 		x.movedAt = now
 	}
-	x.hand()
+	x.takeIn()
+	x.logTaken()
 
 	x.backlog = 0
 	if now-x.movedAt > stalledAfter {
@@ -133,7 +156,7 @@ func (x *indexer) tickIntake(now time.Duration) {
 		return
 	}
 	if len(x.pending) > 0 {
-		x.backlog = now - x.pending[0].arrived
+		x.backlog = max(now-x.pending[0].arrived-shard.TickInterval, 0) // The first tick is spent on purpose.
 	}
 	if x.backlog < shard.TickInterval || elapsed == 0 {
 		x.rate = 0

@@ -18,6 +18,7 @@ type leader struct {
 	indexer    *indexer // nil until the build is defined
 	validation validation
 	heat       heat
+	heads      *heads
 	// The pages with tokens that are waiting for checks.
 	readings []*reading
 	// Requests that came before the definition.
@@ -28,8 +29,7 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
-	m.heads = newHeads(m.options.HeadBytes)
-	l := &leader{machine: m, term: term}
+	l := &leader{machine: m, term: term, heads: newHeads(m.options.HeadBytes)}
 	l.Tick()
 	return l
 }
@@ -107,6 +107,7 @@ func (l *leader) intend(req *shard.Request, source int, intent *wire.Intent) {
 	case l.unique() && len(l.rivals(intent)) > 0:
 		l.contest(req, source, intent)
 	default:
+		l.indexer.logTaken() // They ride along for nothing.
 		l.propose(&wire.IndexCommand{Source: uint32(source), Intent: intent}, func(result any) {
 			switch result.(verdict) {
 			case placed:

@@ -10,6 +10,7 @@
 //	leader.go    requests, and the build's life
 //	indexer.go   fetching changes, and waiting for them
 //	intake.go    the queue of changes, and its backlog
+//	view.go      showing changes to queries before they are logged
 //	currency.go  lag and leases
 //	unique.go    claims, and lookups by a unique value
 //	validate.go  the last step of a unique build
@@ -58,7 +59,6 @@ type machine struct {
 	// Checkpoints[source], and besides those only chunks.
 	state   *wire.IndexState
 	intents intents
-	heads   *heads // nil unless this replica leads
 
 	// Nil until defined.
 	table   *api.Table
@@ -93,7 +93,7 @@ func (m *machine) State() []byte {
 	return wire.Encode(m.state)
 }
 
-func (m *machine) Begin(uint64) { m.heads = nil }
+func (m *machine) Begin(uint64) {}
 
 func (m *machine) Apply(data []byte) any {
 	var c wire.IndexCommand

@@ -12,6 +12,7 @@ import (
 	"container/heap"
 	"context"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,11 @@ type Lane struct {
 		events []func()
 		since  time.Duration // when the oldest was posted
 	}
+	// turning is held by whichever goroutine takes a turn.
+	turning sync.Mutex
+	alarm   *time.Timer // nil unless Run is under way
+	alarmAt time.Duration
+
 	wake    chan struct{}
 	backlog atomic.Int64
 	delay   atomic.Int64
@@ -64,19 +70,51 @@ func (l *Lane) Jitter(d time.Duration) time.Duration {
 // Post runs f on the lane. It never blocks or refuses: those who post for
 // others bound the queue by looking at Backlog first.
 func (l *Lane) Post(f func()) {
+	if l.enqueue(f) {
+		l.rouse()
+	}
+}
+
+// Do is Post, but if the lane is idle the caller takes the turn itself. Waking
+// another thread costs more than most turns do.
+func (l *Lane) Do(f func()) {
+	if !Inline {
+		l.Post(f)
+		return
+	}
+	if !l.enqueue(f) {
+		return
+	}
+	if !l.turning.TryLock() {
+		l.rouse()
+		return
+	}
+	defer l.turning.Unlock()
+	if l.alarm != nil {
+		l.turnInRealTime()
+	} else {
+		l.rouse()
+	}
+}
+
+var Inline = os.Getenv("X_INLINE") != ""
+
+// enqueue reports whether f is first in the inbox. Whoever posts that sees to a turn.
+func (l *Lane) enqueue(f func()) bool {
 	l.backlog.Add(1)
 	l.inbox.Lock()
-	first := len(l.inbox.events) == 0
-	if first {
+	defer l.inbox.Unlock()
+	if len(l.inbox.events) == 0 {
 		l.inbox.since = l.Now()
 	}
 	l.inbox.events = append(l.inbox.events, f)
-	l.inbox.Unlock()
-	if first {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+	return len(l.inbox.events) == 1
+}
+
+func (l *Lane) rouse() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -146,21 +184,33 @@ func (l *Lane) NextTimer() time.Duration {
 
 // Run takes turns in real time until the context ends.
 func (l *Lane) Run(ctx context.Context) {
+	defer context.AfterFunc(ctx, l.rouse)()
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
-	stop := context.AfterFunc(ctx, func() { l.Post(func() {}) })
-	defer stop()
-	for setFor := time.Duration(-1); ctx.Err() == nil; {
-		l.Turn()
-		if next := l.NextTimer(); next != setFor {
-			setFor = next
-			alarm.Reset(next - l.Now())
-		}
+	l.turning.Lock()
+	defer l.turning.Unlock()
+	for l.alarm = alarm; ctx.Err() == nil; {
+		l.turnInRealTime()
+		l.turning.Unlock()
+		rang := false
 		select {
 		case <-l.wake:
 		case <-alarm.C:
-			setFor = -1
+			rang = true
 		}
+		l.turning.Lock()
+		if rang {
+			l.alarmAt = 0
+		}
+	}
+	l.alarm = nil
+}
+
+func (l *Lane) turnInRealTime() {
+	l.Turn()
+	if next := l.NextTimer(); next != l.alarmAt {
+		l.alarmAt = next
+		l.alarm.Reset(next - l.Now())
 	}
 }
 

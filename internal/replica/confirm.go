@@ -16,10 +16,11 @@ const confirmRetry = 100 * time.Millisecond
 
 type confirms struct {
 	// In order of round and of index. Open requests bound it.
-	waiting []confirm
-	round   uint64 // the last one started
-	sentAt  time.Duration
-	wanted  bool
+	waiting            []confirm
+	round              uint64 // the last one started
+	sentAt             time.Duration
+	wanted             bool
+	answered, quickest uint64
 }
 
 type confirm struct {
@@ -29,8 +30,7 @@ type confirm struct {
 
 func (t *term) Confirm(done func()) {
 	t.ConfirmSoon(done)
-	t.confirms.wanted = true
-	t.r.touch()
+	t.wantRound()
 }
 
 func (t *term) ConfirmSoon(done func()) {
@@ -38,11 +38,15 @@ func (t *term) ConfirmSoon(done func()) {
 	c.waiting = append(c.waiting, confirm{round: c.round + 1, done: done})
 }
 
+func (t *term) wantRound() {
+	if !t.confirms.wanted {
+		t.confirms.wanted = true
+		t.r.set.confirming = append(t.r.set.confirming, t)
+	}
+}
+
 func (t *term) startConfirm() {
 	c, r := &t.confirms, t.r
-	if !c.wanted {
-		return
-	}
 	c.wanted, c.sentAt = false, r.set.Lane.Now()
 	c.round++
 	commit := r.raft.BasicStatus().GetCommit()
@@ -52,10 +56,13 @@ func (t *term) startConfirm() {
 	r.set.Counters.Confirms.Add(1)
 	for _, v := range r.applied.Group.Voters {
 		if v.Replica != r.id {
-			r.send(v.Node, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: v.Replica, Term: t.number, Round: c.round}}})
+			r.send(v.Node, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: v.Replica, Term: t.number, Round: c.round, Spare: c.quickest != 0 && v.Replica != c.quickest}}})
 		}
 	}
 	t.follower(r.id).confirmed = c.round
+	if commit > r.applied.Index {
+		r.flush()
+	}
 	t.releaseConfirmed()
 }
 
@@ -63,8 +70,7 @@ func (t *term) startConfirm() {
 func (t *term) tickConfirm(now time.Duration) {
 	c := &t.confirms
 	if n := len(c.waiting); n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= confirmRetry) {
-		c.wanted = true
-		t.r.touch()
+		t.wantRound()
 	}
 }
 
@@ -72,7 +78,7 @@ func (r *replica) receiveConfirm(from uint32, m *wire.Confirm) {
 	if !m.Ack {
 		// Raft's term is never behind a vote that this replica has sent.
 		term := max(m.Term, r.raft.BasicStatus().GetTerm())
-		r.send(from, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: m.From, Term: m.Term, Round: m.Round, Ack: true, Later: term}}})
+		r.send(from, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: m.From, Term: m.Term, Round: m.Round, Ack: true, Spare: m.Spare, Later: term}}})
 		return
 	}
 	switch t := r.term; {
@@ -82,6 +88,9 @@ func (r *replica) receiveConfirm(from uint32, m *wire.Confirm) {
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
+		if m.Round > t.confirms.answered {
+			t.confirms.answered, t.confirms.quickest = m.Round, m.From
+		}
 		t.releaseConfirmed()
 	}
 }

@@ -16,6 +16,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -60,13 +61,16 @@ type Set struct {
 	byShard  map[uint32]*replica
 	replicas []*replica // by shard
 
-	dirty     []*replica
-	afterSync []func()
-	transfers int // snapshots being sent
-	stopping  bool
-	oldDisk   bool
-	scratch   outgoing
+	dirty      []*replica
+	confirming []*term
+	afterSync  []func()
+	transfers  int // snapshots being sent
+	stopping   bool
+	oldDisk    bool
+	scratch    outgoing
 }
+
+var PaceAll = os.Getenv("X_PACEALL") != ""
 
 // NewSet makes an empty set.
 func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
@@ -199,7 +203,17 @@ func (s *Set) Reports() (reports []*wire.Report, replicas int) {
 func (s *Set) AfterSync(f func()) { s.afterSync = append(s.afterSync, f) }
 
 // Flush ends a turn: it carries out what the turn's events made Raft decide.
-func (s *Set) Flush() {
+func (s *Set) Flush(due bool) (more bool) {
+	for i := 0; i < len(s.confirming); i++ {
+		if t := s.confirming[i]; t.current() {
+			t.startConfirm()
+		}
+	}
+	clear(s.confirming)
+	s.confirming = s.confirming[:0]
+	if !due && PaceAll {
+		return len(s.dirty) > 0 || len(s.afterSync) > 0
+	}
 	for i := 0; i < len(s.dirty); i++ { // Flushing may add to it.
 		r := s.dirty[i]
 		r.dirty = false
@@ -210,6 +224,9 @@ func (s *Set) Flush() {
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
 
+	if !due {
+		return len(s.afterSync) > 0 || s.Logs.Pending()
+	}
 	if waiting := s.afterSync; len(waiting) > 0 || s.Logs.Pending() {
 		s.afterSync = nil
 		s.Logs.Submit(func() {
@@ -220,6 +237,7 @@ func (s *Set) Flush() {
 			})
 		})
 	}
+	return false
 }
 
 // Save commits every replica's state to the engine, and returns a function to

@@ -113,7 +113,6 @@ func (t *term) Background(job func(finish func())) {
 }
 
 func (t *term) flush() {
-	t.startConfirm()
 	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight || len(t.batches) > 1) {
 		if t.r.raft.Propose(t.batches[0]) != nil {
 			return // A hand-over is under way. If it fails, a later flush goes on.

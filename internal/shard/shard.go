@@ -39,7 +39,7 @@ type Machine interface {
 	// The command's bytes never change, so the machine may keep them.
 	Apply(command []byte) any
 	// State returns what the machine keeps in memory. The host stores it, and
-	// the applied position, in one batch with the writes to the space.
+	// the applied position, in one batch with all writes to the space so far.
 	State() []byte
 	// Lead is called once this replica leads and has applied every earlier term.
 	Lead(Term) Leader

@@ -461,30 +461,28 @@ func (x *Result) GetRefusal() *api.Error {
 	return nil
 }
 
-// Change is one item of the change log. A change with no effects is not stored.
-type Change struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Effects []*Effect              `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`
-	// The bytes that were ever logged before it.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+// Run is consecutive changes of the change log, as their effects.
+type Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effects       []*Effect              `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Change) Reset() {
-	*x = Change{}
+func (x *Run) Reset() {
+	*x = Run{}
 	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Change) String() string {
+func (x *Run) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Change) ProtoMessage() {}
+func (*Run) ProtoMessage() {}
 
-func (x *Change) ProtoReflect() protoreflect.Message {
+func (x *Run) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -496,23 +494,16 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Change.ProtoReflect.Descriptor instead.
-func (*Change) Descriptor() ([]byte, []int) {
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Change) GetEffects() []*Effect {
+func (x *Run) GetEffects() []*Effect {
 	if x != nil {
 		return x.Effects
 	}
 	return nil
-}
-
-func (x *Change) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
 }
 
 // Scan is how far a base shard has come with one build.
@@ -667,7 +658,9 @@ type BaseState struct {
 	LogStart uint64 `protobuf:"varint,6,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
 	LogEnd   uint64 `protobuf:"varint,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	// Oldest first.
-	Epochs        []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// No record has ever had a greater key.
+	LastKey       []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +751,13 @@ func (x *BaseState) GetEpochs() []*Epoch {
 	return nil
 }
 
+func (x *BaseState) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
@@ -799,10 +799,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
-	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\"S\n" +
-	"\x06Change\x121\n" +
-	"\aeffects\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"r\n" +
+	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\"8\n" +
+	"\x03Run\x121\n" +
+	"\aeffects\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\"r\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
@@ -812,7 +811,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
-	"\flast_request\x18\x03 \x01(\fR\vlastRequest\"\x8e\x02\n" +
+	"\flast_request\x18\x03 \x01(\fR\vlastRequest\"\xa9\x02\n" +
 	"\tBaseState\x12\x10\n" +
 	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x12.\n" +
 	"\x05floor\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\x05floor\x12\x12\n" +
@@ -821,7 +820,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\atrimmed\x18\x05 \x01(\x04R\atrimmed\x12\x1b\n" +
 	"\tlog_start\x18\x06 \x01(\x04R\blogStart\x12\x17\n" +
 	"\alog_end\x18\a \x01(\x04R\x06logEnd\x12.\n" +
-	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochs\x12\x19\n" +
+	"\blast_key\x18\t \x01(\fR\alastKeyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -844,7 +844,7 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Stored)(nil),      // 3: ledgerline.wire.Stored
 	(*Width)(nil),       // 4: ledgerline.wire.Width
 	(*Result)(nil),      // 5: ledgerline.wire.Result
-	(*Change)(nil),      // 6: ledgerline.wire.Change
+	(*Run)(nil),         // 6: ledgerline.wire.Run
 	(*Scan)(nil),        // 7: ledgerline.wire.Scan
 	(*Epoch)(nil),       // 8: ledgerline.wire.Epoch
 	(*BaseState)(nil),   // 9: ledgerline.wire.BaseState
@@ -864,7 +864,7 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	13, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	4,  // 8: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
 	13, // 9: ledgerline.wire.Result.refusal:type_name -> ledgerline.v1.Error
-	12, // 10: ledgerline.wire.Change.effects:type_name -> ledgerline.wire.Effect
+	12, // 10: ledgerline.wire.Run.effects:type_name -> ledgerline.wire.Effect
 	11, // 11: ledgerline.wire.BaseState.floor:type_name -> ledgerline.wire.Attempt
 	7,  // 12: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
 	8,  // 13: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch

@@ -217,7 +217,9 @@ type Confirm struct {
 	Round uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	Ack   bool                   `protobuf:"varint,5,opt,name=ack,proto3" json:"ack,omitempty"`
 	// In an answer: the term that the follower is in, if it is a later one.
-	Later         uint64 `protobuf:"varint,6,opt,name=later,proto3" json:"later,omitempty"`
+	Later uint64 `protobuf:"varint,6,opt,name=later,proto3" json:"later,omitempty"`
+	// Another follower is expected to answer first, so this one is in no hurry.
+	Spare         bool `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +294,13 @@ func (x *Confirm) GetLater() uint64 {
 		return x.Later
 	}
 	return 0
+}
+
+func (x *Confirm) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 // Group is a shard's membership as its own log has it.
@@ -1066,14 +1075,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x7f\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x95\x01\n" +
 	"\aConfirm\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x10\n" +
 	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x14\n" +
-	"\x05later\x18\x06 \x01(\x04R\x05later\"\xac\x01\n" +
+	"\x05later\x18\x06 \x01(\x04R\x05later\x12\x14\n" +
+	"\x05spare\x18\a \x01(\bR\x05spare\"\xac\x01\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +

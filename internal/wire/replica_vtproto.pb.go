@@ -92,6 +92,7 @@ func (m *Confirm) CloneVT() *Confirm {
 	r.Round = m.Round
 	r.Ack = m.Ack
 	r.Later = m.Later
+	r.Spare = m.Spare
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -471,6 +472,9 @@ func (this *Confirm) EqualVT(that *Confirm) bool {
 		return false
 	}
 	if this.Later != that.Later {
+		return false
+	}
+	if this.Spare != that.Spare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1028,6 +1032,16 @@ func (m *Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Spare {
+		i--
+		if m.Spare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Later != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Later))
@@ -1838,6 +1852,9 @@ func (m *Confirm) SizeVT() (n int) {
 	}
 	if m.Later != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Later))
+	}
+	if m.Spare {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2677,6 +2694,26 @@ func (m *Confirm) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4737,6 +4774,26 @@ func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,11 +14,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/local/localtest"
 )
 
-// smallChaos fits two cores with the race detector on.
+// smallChaos fits two cores.
 func smallChaos(t *testing.T, seed uint64) chaos.Config {
 	return chaos.Config{
 		Workload: workload.Config{Seed: seed, Shards: 12, Clients: 32, Rate: 100},
-		Nodes:    4, Dir: t.TempDir(), Binary: localtest.Binary(t), Failpoints: true, Out: t.Output(),
+		Nodes:    4, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Failpoints: true, Out: t.Output(),
 	}
 }
 

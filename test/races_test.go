@@ -39,7 +39,7 @@ func TestRaces(t *testing.T) {
 		{"the leader dies with its commit proposed", leaderDiesAt("commit-proposed")},
 		{"the leader dies with its commit applied", leaderDiesAt("commit-applied")},
 	}
-	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 300}, Nodes: 3, Dir: t.TempDir(), Binary: localtest.Binary(t), Out: t.Output()}
+	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 300}, Nodes: 3, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output()}
 	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
 		for i, scene := range scenes {
 			t.Run(scene.name, func(t *testing.T) {

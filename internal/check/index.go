@@ -87,11 +87,19 @@ func (x *index) within(b *history.Bound, e entry, side int) bool {
 	if b == nil {
 		return true
 	}
-	prefix := encode(b.Fields, x.Sort[:len(b.Fields)])
+	prefix := x.prefix(b)
 	if strings.HasPrefix(e.position, prefix) {
 		return !b.Exclusive
 	}
 	return strings.Compare(e.position, prefix) == side
+}
+
+// prefix is how the positions that equal a bound begin.
+func (x *index) prefix(b *history.Bound) string {
+	if b == nil {
+		return ""
+	}
+	return encode(b.Fields, x.Sort[:len(b.Fields)])
 }
 
 // passes applies a filter. A checked workload filters only on fields that every record has.

@@ -162,8 +162,9 @@ func (p *page) checkComplete(stays []*stay) {
 	if p.Search.Descending {
 		low, high = high, low
 	}
+	low = max(low, p.x.prefix(p.Search.Lower))
 	for _, s := range stays[sort.Search(len(stays), func(i int) bool { return stays[i].position >= low }):] {
-		if high != "" && s.position > high {
+		if (high != "" && s.position > high) || !p.x.within(p.Search.Upper, s.entry, -1) {
 			break
 		}
 		since, promise := p.since, p.x.blame(P5)

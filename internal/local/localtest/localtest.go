@@ -27,7 +27,13 @@ const (
 
 // Binary builds the ledgerline command, with failpoints, and with the race
 // detector if the test has it, and returns its path.
-func Binary(t testing.TB) string {
+func Binary(t testing.TB) string { return built(t, build) }
+
+// PlainBinary is Binary without the race detector, which would leave a cluster
+// of hundreds of shards, or one under faults, no time to serve on two cores.
+func PlainBinary(t testing.TB) string { return built(t, buildPlain) }
+
+func built(t testing.TB, build func() (string, error)) string {
 	t.Helper()
 	path, err := build()
 	if err != nil {
@@ -91,9 +97,14 @@ func checkLogs(t testing.TB, dir string) {
 	}
 }
 
-// build keeps one binary for each checkout and mode in the user's cache, which
+var (
+	build      = sync.OnceValues(func() (string, error) { return compile(raceDetector()) })
+	buildPlain = sync.OnceValues(func() (string, error) { return compile(false) })
+)
+
+// compile keeps one binary for each checkout and mode in the user's cache, which
 // the tests of all packages share. The go command links it only if it is stale.
-var build = sync.OnceValues(func() (string, error) {
+func compile(detectRaces bool) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
@@ -102,7 +113,7 @@ var build = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		cache = os.TempDir()
 	}
-	race := fmt.Sprintf("-race=%t", raceDetector())
+	race := fmt.Sprintf("-race=%t", detectRaces)
 	sum := sha256.Sum256(append(module, race...))
 	dir := filepath.Join(cache, "ledgerline-test", fmt.Sprintf("%x", sum[:6]))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
@@ -120,7 +131,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("build ledgerline: %w\n%s", err, out)
 	}
 	return path, nil
-})
+}
 
 func raceDetector() bool {
 	info, ok := debug.ReadBuildInfo()

@@ -1,4 +1,4 @@
-# Bugs that the fault tests found
+# Bugs, and how they were found
 
 The holes that modelling found in the restart rule, before it ran, are in `restart-rule.md`.
 
@@ -19,3 +19,12 @@ Seeds are not given, because any change to the code changes what a seed does. In
 
 Six of the seven need a move or a lost machine together with a restart. None of those is in `model/restart.pml`, whose voters are
 fixed, and all had been argued to be safe.
+
+## Found by a hostile review
+
+Someone who had not written the core read it against the design. Each finding was first shown by a failing test.
+
+| What was wrong | What holds it |
+|---|---|
+| An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsItsHeadLosesNoRows`, `TestHeadsAgreeWithAPlainScan` |
+| Heads outgrew their bound (4.4 MB against 256 KB in the test). It was checked only when a new value was queried, and not when known values grew. | `index`: `TestHeadsStayWithinTheirBoundAsValuesGrow` |

@@ -21,7 +21,8 @@ const (
 	headOverhead = 256
 )
 
-// heads is bounded by two generations: when the young one is full, the old one goes.
+// heads is bounded by two generations: when the young one is full, the old one
+// goes. An old head may not grow.
 type heads struct {
 	young, old map[string]*ends
 	size       int // of the young
@@ -62,14 +63,26 @@ func (hs *heads) apply(e *wire.Effect) {
 			return
 		}
 	}
+	grown := 0
 	for _, h := range both {
 		if h == nil {
 			continue
 		}
 		before := cap(h.data)
-		if h.apply(e); young {
-			hs.size += cap(h.data) - before
-		}
+		h.apply(e)
+		grown += cap(h.data) - before
+	}
+	if young {
+		hs.grow(grown)
+	} else if grown > 0 {
+		delete(hs.old, string(value))
+	}
+}
+
+// grow counts more bytes in the young generation, which ages once it is full.
+func (hs *heads) grow(bytes int) {
+	if hs.size += bytes; hs.size > hs.limit/2 {
+		hs.old, hs.young, hs.size = hs.young, map[string]*ends{}, 0
 	}
 }
 
@@ -102,16 +115,14 @@ func (hs *heads) promote(value []byte) *ends {
 		both = &ends{}
 	}
 	delete(hs.old, string(value))
-	if hs.size > hs.limit/2 {
-		hs.old, hs.young, hs.size = hs.young, map[string]*ends{}, 0
-	}
 	hs.young[string(value)] = both
-	hs.size += headOverhead + len(value)
+	size := headOverhead + len(value)
 	for _, h := range both {
 		if h != nil {
-			hs.size += cap(h.data)
+			size += cap(h.data)
 		}
 	}
+	hs.grow(size)
 	return both
 }
 
@@ -220,7 +231,12 @@ func (l *leader) scanPlan(p *schema.Plan, lo, hi []byte, visit func(entry) bool)
 		return !stopped
 	})
 	if growing && !stopped && far <= 0 {
-		h.hi = append(h.hi[:0], h.lo...) // Nothing lies beyond.
+		// Nothing lies beyond. The far bound stays, for the rows that will overflow.
+		if p.Descending {
+			h.hi = append(h.hi[:0], h.lo...)
+		} else {
+			h.lo = append(h.lo[:0], h.hi...)
+		}
 	}
-	l.heads.size += cap(h.data) - before
+	l.heads.grow(cap(h.data) - before)
 }

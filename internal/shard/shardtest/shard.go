@@ -1,0 +1,270 @@
+package shardtest
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Shard is a log, its leader, and a follower that is never behind.
+type Shard struct {
+	ID uint32
+	// View, if set, is what the shard sees instead of the newest catalog.
+	View *topology.View
+	// Suspended is how much further its wall clock has run than its monotonic one.
+	Suspended time.Duration
+
+	stage    *Stage
+	kind     api.Shard_Kind
+	log      []func(shard.Machine) any
+	terms    uint64
+	leader   *term // nil between a crash and an election
+	follower *replica
+	parked   []func() // calls that wait for an election
+}
+
+type replica struct {
+	shard.Machine
+	space kv.Space
+}
+
+// restore makes a replica from the log, by way of its saved state as after a restart.
+func (sh *Shard) restore() *replica {
+	space := memkv.New().Space(1)
+	m := sh.stage.open(sh.ID, sh.kind, space, nil)
+	for _, apply := range sh.log {
+		apply(m)
+	}
+	return &replica{sh.stage.open(sh.ID, sh.kind, space, m.State()), space}
+}
+
+// append logs an entry, and returns what the leader makes of it.
+func (sh *Shard) append(apply func(shard.Machine) any) (result any) {
+	sh.log = append(sh.log, apply)
+	if sh.follower != nil {
+		apply(sh.follower)
+	}
+	if sh.leader != nil {
+		result = apply(sh.leader.replica)
+	}
+	return result
+}
+
+// Elect starts a new term on another replica. A leader that has not crashed is
+// deposed without knowing it: it runs on, but commits and confirms nothing.
+func (sh *Shard) Elect() {
+	sh.abandonProposals()
+	sh.terms++
+	number := sh.terms
+	t := &term{env: env{Shard: sh, node: uint32(number)}, number: number, replica: sh.restore()}
+	if old := sh.leader; old != nil {
+		sh.compare(old.replica, t.replica)
+	}
+	sh.leader = t
+	sh.append(func(m shard.Machine) any { m.Begin(number); return nil })
+	t.Leader = t.replica.Lead(t)
+	t.tick()
+	for _, resend := range sh.parked {
+		resend()
+	}
+	sh.parked = nil
+}
+
+// Crash kills the leader. What it proposed and has not committed is lost.
+func (sh *Shard) Crash() {
+	sh.abandonProposals()
+	t := sh.leader
+	sh.compare(t.replica, sh.restore())
+	sh.leader, t.dead = nil, true
+	for _, req := range t.served {
+		if req.Proposed {
+			req.Fail(api.Errorf(api.Error_OUTCOME_UNKNOWN, "the leader crashed"))
+		} else {
+			req.Fail(api.Errorf(api.Error_NOT_LEADER, "the leader crashed"))
+		}
+	}
+}
+
+// FailOver replaces the leader at once.
+func (sh *Shard) FailOver() {
+	sh.Crash()
+	sh.Elect()
+}
+
+func (sh *Shard) abandonProposals() {
+	sh.stage.pending = slices.DeleteFunc(sh.stage.pending, func(s *Step) bool { return s.leader != nil && s.leader == sh.leader })
+}
+
+// compare fails the test if leading has changed a replica's state.
+func (sh *Shard) compare(a, b *replica) {
+	if !bytes.Equal(a.State(), b.State()) || !slices.Equal(dump(a.space, nil), dump(b.space, nil)) {
+		sh.stage.t.Errorf("shard %d: the leader's state is not what its log makes", sh.ID)
+	}
+}
+
+func dump(space kv.Space, prefix []byte) (pairs []string) {
+	space.Scan(prefix, nil, false, func(key, value []byte) bool {
+		if bytes.HasPrefix(key, prefix) {
+			pairs = append(pairs, string(key)+"="+string(value))
+		}
+		return true
+	})
+	return pairs
+}
+
+// Stored returns how many of the leader's keys begin with a byte.
+func (sh *Shard) Stored(prefix byte) int { return len(dump(sh.leader.space, []byte{prefix})) }
+
+// Report returns what the leader would tell the catalog.
+func (sh *Shard) Report() *wire.Report {
+	report := &wire.Report{}
+	if sh.leader != nil {
+		sh.leader.Report(report)
+	}
+	return report.CloneVT()
+}
+
+// Submit gives the shard a client's request at once.
+func (sh *Shard) Submit(req *wire.Request, timeout time.Duration, respond func(*wire.Reply)) {
+	sh.serve(req, shard.Address{}, timeout, respond)
+}
+
+// serve gives a request to the leader, or if there is none offers it to the follower.
+func (sh *Shard) serve(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) {
+	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
+	sh.stage.after(timeout, func() {
+		switch {
+		case req.Answered():
+		case req.Proposed:
+			req.Fail(api.Errorf(api.Error_OUTCOME_UNKNOWN, "the deadline has passed"))
+		case req.Late != nil:
+			req.Fail(req.Late())
+		default:
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed"))
+		}
+	})
+	if t := sh.leader; t != nil {
+		t.served = append(slices.DeleteFunc(t.served, (*shard.Request).Answered), req)
+		t.Serve(req)
+		return
+	}
+	if sh.follower == nil {
+		sh.follower = sh.restore()
+	}
+	if !sh.follower.Follow(&env{Shard: sh}, req) {
+		req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
+	}
+}
+
+// env is the world as one replica sees it.
+type env struct {
+	*Shard
+	node uint32 // each term's leader has its own
+	dead bool
+}
+
+func (e *env) Now() time.Duration { return e.stage.now }
+func (e *env) Wall() time.Time    { return time.Unix(0, 0).Add(e.stage.now + e.Suspended) }
+func (e *env) Rand() *rand.Rand   { return e.stage.rand }
+func (e *env) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
+
+func (e *env) View() *topology.View {
+	if e.Shard.View != nil {
+		return e.Shard.View
+	}
+	return e.stage.view
+}
+
+func (e *env) After(d time.Duration, f func()) {
+	e.stage.after(d, func() {
+		if !e.dead {
+			f()
+		}
+	})
+}
+
+// Call repeats a request only after a failover. If the test loses it, it times out.
+func (e *env) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	callee, finished := e.stage.shards[to], false
+	finish := func(reply *wire.Reply) {
+		if !finished && !e.dead {
+			finished = true
+			done(reply)
+		}
+	}
+	e.After(timeout, func() { finish(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "the call timed out")}) })
+	var send func()
+	respond := func(reply *wire.Reply) {
+		if reply.Error.GetCode() == api.Error_NOT_LEADER {
+			callee.parked = append(callee.parked, send)
+			return
+		}
+		e.stage.queue(&Step{Kind: Answer, From: e.ID, To: to, Request: req, take: func() { finish(reply) }})
+	}
+	send = func() {
+		if !finished && !e.dead {
+			e.stage.queue(&Step{Kind: Send, From: e.ID, To: to, Request: req, take: func() { callee.serve(req, e.address(), timeout, respond) }})
+		}
+	}
+	send()
+}
+
+func (e *env) Tell(to shard.Address, req *wire.Request) {
+	callee := e.stage.shards[to.Shard]
+	e.stage.queue(&Step{Kind: Send, From: e.ID, To: to.Shard, Request: req, take: func() {
+		if callee.leader != nil && callee.leader.node == to.Node {
+			callee.serve(req, e.address(), time.Second, func(*wire.Reply) {})
+		}
+	}})
+}
+
+func (e *env) address() shard.Address { return shard.Address{Node: e.node, Shard: e.ID} }
+
+type term struct {
+	env
+	*replica
+	shard.Leader
+	number uint64
+	served []*shard.Request
+}
+
+func (t *term) Number() uint64 { return t.number }
+
+func (t *term) tick() {
+	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {
+		t.tick()
+		t.Tick()
+	})
+}
+
+// Propose makes a step that, if the test keeps it past its term, gets into a later term's log.
+func (t *term) Propose(command []byte, done func(any)) {
+	command = bytes.Clone(command)
+	t.queueIfLeading(&Step{Kind: Commit, Command: command, take: func() {
+		result := t.append(func(m shard.Machine) any { return m.Apply(command) })
+		if done != nil && t.leader == t {
+			done(result)
+		}
+	}})
+}
+
+func (t *term) Confirm(done func()) { t.queueIfLeading(&Step{Kind: Confirm, take: done}) }
+
+func (t *term) ConfirmSoon(done func()) { t.Confirm(done) }
+
+func (t *term) queueIfLeading(step *Step) {
+	if step.From, step.To, step.leader = t.ID, t.ID, t; t.leader == t {
+		t.stage.queue(step)
+	}
+}
+
+func (t *term) Background(job func(finish func())) { t.After(0, func() { job(func() {}) }) }

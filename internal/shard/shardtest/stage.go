@@ -1,0 +1,213 @@
+// Package shardtest runs real shards on a stage where a test decides what
+// happens next. It stands in for the host: there is no Raft, no network and no
+// clock but the stage's.
+//
+// All that passes between a shard and the world is a Step. Steps are taken in
+// the order in which they arose, unless the test holds them. It may then let
+// them go later, lose them, or take them twice.
+package shardtest
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Kind says what a step does.
+type Kind int
+
+const (
+	// Send brings a request to a shard, from a call or told.
+	Send Kind = iota
+	// Answer brings a call's reply back.
+	Answer
+	// Commit logs and applies a proposal. It holds up its leader's later ones.
+	Commit
+	// Confirm completes a ReadIndex.
+	Confirm
+)
+
+// Step is one thing that is about to happen.
+type Step struct {
+	Kind Kind
+	// From is the shard that began it. To is the shard asked, also in an Answer.
+	From, To uint32
+	// Request is set for Send and Answer, and Command for Commit.
+	Request *wire.Request
+	Command []byte
+
+	leader *term // for Commit and Confirm
+	take   func()
+}
+
+// Take makes the step happen now, even if it already has.
+func (s *Step) Take() { s.take() }
+
+// Stage holds some shards, and all that is under way between them.
+type Stage struct {
+	t      testing.TB
+	open   shard.Opener
+	rand   *rand.Rand
+	view   *topology.View
+	shards map[uint32]*Shard
+
+	now     time.Duration
+	timers  []timer // by time
+	pending []*Step
+	holds   []*Hold
+}
+
+type timer struct {
+	at time.Duration
+	f  func()
+}
+
+// New makes an empty stage.
+func New(t testing.TB, open shard.Opener) *Stage {
+	return &Stage{t: t, open: open, rand: rand.New(rand.NewPCG(1, 2)), view: &topology.View{}, shards: map[uint32]*Shard{}, now: time.Second}
+}
+
+// Publish makes a table the catalog's newest version of it, and starts its new shards.
+func (s *Stage) Publish(table *api.Table) {
+	table = table.CloneVT()
+	table.Version = s.view.Version + 1
+	delta := &api.Delta{Cluster: 1, Since: s.view.Version, Version: table.Version, Tables: []*api.Table{table}}
+	list := func(kind api.Shard_Kind, build uint32, ranges []*api.Range) {
+		for _, r := range ranges {
+			delta.Shards = append(delta.Shards, &api.Shard{Id: r.Shard, Kind: kind, Table: table.Id, Build: build})
+		}
+	}
+	list(api.Shard_BASE, 0, table.Ranges)
+	for _, x := range table.Indexes {
+		list(api.Shard_INDEX, x.Build, x.Ranges)
+	}
+	s.view = s.view.Apply(delta)
+	for _, listed := range delta.Shards {
+		if s.shards[listed.Id] == nil {
+			s.shards[listed.Id] = &Shard{ID: listed.Id, stage: s, kind: listed.Kind}
+			s.shards[listed.Id].Elect()
+		}
+	}
+}
+
+// View returns the catalog as last published.
+func (s *Stage) View() *topology.View { return s.view }
+
+// Shard returns a shard that has been published.
+func (s *Stage) Shard(id uint32) *Shard { return s.shards[id] }
+
+// Now returns the stage's time.
+func (s *Stage) Now() time.Duration { return s.now }
+
+// Run lets some time pass.
+func (s *Stage) Run(d time.Duration) {
+	over := false
+	s.after(d, func() { over = true })
+	for !over {
+		s.next()
+	}
+}
+
+// RunUntil stops right after the step that makes a condition true.
+func (s *Stage) RunUntil(done func() bool) {
+	s.t.Helper()
+	for limit := s.now + time.Minute; !done(); s.next() {
+		if s.now > limit || len(s.timers)+len(s.pending) == 0 {
+			s.t.Fatal("what the story waits for never happens")
+		}
+	}
+}
+
+// next fires a timer that is due, or takes a step, or else skips to the next
+// timer. A step takes a microsecond, so that no loop of steps can stop the clock.
+func (s *Stage) next() {
+	if len(s.timers) == 0 || s.timers[0].at > s.now {
+		if step := s.popStep(); step != nil {
+			s.now += time.Microsecond
+			step.take()
+			return
+		}
+	}
+	if len(s.timers) > 0 {
+		first := s.timers[0]
+		s.timers, s.now = s.timers[1:], max(s.now, first.at)
+		first.f()
+	}
+}
+
+func (s *Stage) popStep() *Step {
+	var stalled []*term
+	for i, step := range s.pending {
+		free := !slices.ContainsFunc(s.holds, func(h *Hold) bool { return h.match(step) })
+		if free && (step.Kind != Commit || !slices.Contains(stalled, step.leader)) {
+			s.pending = slices.Delete(s.pending, i, i+1)
+			return step
+		}
+		if step.Kind == Commit {
+			stalled = append(stalled, step.leader)
+		}
+	}
+	return nil
+}
+
+func (s *Stage) after(d time.Duration, f func()) {
+	at := s.now + max(d, 0)
+	s.timers = slices.Insert(s.timers, sort.Search(len(s.timers), func(i int) bool { return s.timers[i].at > at }), timer{at, f})
+}
+
+func (s *Stage) queue(step *Step) { s.pending = append(s.pending, step) }
+
+// Hold keeps some steps from being taken.
+type Hold struct {
+	stage *Stage
+	match func(*Step) bool
+}
+
+// Hold holds the steps that match, from now on.
+func (s *Stage) Hold(match func(*Step) bool) *Hold {
+	h := &Hold{s, match}
+	s.holds = append(s.holds, h)
+	return h
+}
+
+// Await runs the stage until a step is held, and returns it.
+func (h *Hold) Await() *Step {
+	h.stage.t.Helper()
+	h.stage.RunUntil(func() bool { return h.Count() > 0 })
+	return h.stage.pending[slices.IndexFunc(h.stage.pending, h.match)]
+}
+
+// Count returns how many steps are held.
+func (h *Hold) Count() (n int) {
+	for _, step := range h.stage.pending {
+		if h.match(step) {
+			n++
+		}
+	}
+	return n
+}
+
+// Release ends the hold. Its steps go on in their order.
+func (h *Hold) Release() {
+	h.stage.holds = slices.DeleteFunc(h.stage.holds, func(other *Hold) bool { return other == h })
+}
+
+// Steal ends the hold and returns its steps. They are lost, unless the test takes them.
+func (h *Hold) Steal() (stolen []*Step) {
+	h.Release()
+	h.stage.pending = slices.DeleteFunc(h.stage.pending, func(step *Step) bool {
+		held := h.match(step)
+		if held {
+			stolen = append(stolen, step)
+		}
+		return held
+	})
+	return stolen
+}

@@ -28,3 +28,8 @@ Someone who had not written the core read it against the design. Each finding wa
 |---|---|
 | An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsItsHeadLosesNoRows`, `TestHeadsAgreeWithAPlainScan` |
 | Heads outgrew their bound (4.4 MB against 256 KB in the test). It was checked only when a new value was queried, and not when known values grew. | `index`: `TestHeadsStayWithinTheirBoundAsValuesGrow` |
+| A unique rebuild granted claims for values not yet scanned, so two records got one email (P2). It refused them only while its node's catalog said BUILDING: not once the rebuild had itself been replaced, nor on a node that had restarted with an older catalog. | `stories`: `TestAUniqueRebuildThatIsItselfReplacedGrantsNothing`, `TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog` |
+| `verify --repair` deleted an extra entry from the engine and not from its head, so pages went on showing the row while `verify` found nothing (P4). | `stories`: `TestRepairsReachThePagesThatAreKeptInMemory` |
+| Every position in a query's tokens became a waiter, in a sorted list. One token can name 100,000 for one shard. | `index`: `TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave` |
+| A page copied as many entries as its limit before it was cut to 2 MB: up to 400 MB, with a large included field. | `stories`: `TestAPageOfLargeRowsEndsAtItsSize` |
+| A page of one row stepped over stale entries one round trip at a time, so the oldest row of a queue could time out while indexing was held back. | `stories`: `TestASmallPageGetsPastManyRowsThatHaveLeftInFewRounds` |

@@ -56,6 +56,10 @@ func (hs *heads) apply(e *wire.Effect) {
 	if e.Op == wire.Effect_RELEASE {
 		return
 	}
+	if e.SortAt == 0 { // A repair's delete does not say where its value ends.
+		*hs = *newHeads(hs.limit)
+		return
+	}
 	value := e.Key[:e.SortAt]
 	both, young := hs.young[string(value)]
 	if !young {

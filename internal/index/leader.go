@@ -200,7 +200,10 @@ func (m *machine) refusal(view *topology.View) *api.Error {
 	return nil
 }
 
-// refusesClaims holds while a unique index that applications rely on cannot see every holder.
+// refusesClaims holds while a unique index that applications rely on cannot
+// see every holder, or the build that it replaces may still answer. The catalog
+// alone is not enough: it may have given up on this build, or be an old copy.
 func (l *leader) refusesClaims() bool {
-	return l.state.Lost || l.index.Rebuild && l.listed(l.term.View()).GetState() == api.Index_BUILDING
+	listed := l.listed(l.term.View())
+	return l.state.Lost || l.index.Rebuild && (!l.state.Validated || listed == nil || listed.State == api.Index_BUILDING)
 }

@@ -63,6 +63,7 @@ type reading struct {
 	lag      lag
 	checking int // calls under way
 	checked  bool
+	spare    int // rows taken in the last round beyond those that the page lacked
 	// Entries that came into the part already read, while checks were under way.
 	arrivals []entry
 }
@@ -107,15 +108,16 @@ func (r *reading) round(want int) {
 	r.lag = max(r.lag, r.indexer.lag())
 	var doubtful []entry
 	var last []byte
+	size := 0
 	r.horizon = nil
 	// An entry's included fields may trail its record, so they satisfy no filter.
 	trusted, needsRecord := r.indexer.trust(), r.plan.Whole || r.plan.Filtered()
 	r.scanPlan(r.plan.Plan, r.lo, r.hi, func(e entry) bool {
-		if want == 0 || len(doubtful) == maxChecks {
+		if want == 0 || len(doubtful) == maxChecks || size >= maxPageBytes {
 			r.horizon = last
 			return false
 		}
-		want, last = want-1, e.key
+		want, last, size = want-1, e.key, size+len(e.fields)
 		if !needsRecord && trusted(e) {
 			r.found = append(r.found, e)
 		} else {
@@ -185,7 +187,9 @@ func (r *reading) checkEnded() {
 	case r.plan.Filtered():
 		r.round(maxChecks)
 	default:
-		r.round(missing + missing/4)
+		// Each refill takes twice as many spare rows, so a long run of stale ones costs few rounds.
+		r.spare = min(max(missing/4, 2*r.spare, 1), maxChecks)
+		r.round(missing + r.spare)
 	}
 }
 

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ func (m *machine) plan(view *topology.View, q *api.QueryRequest) (plan, *api.Err
 			p.positions = append(p.positions, at)
 		}
 	}
+	// Only each source's highest counts, so no query makes more waiters than there are sources.
+	slices.SortFunc(p.positions, func(a, b token.Position) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.LSN, a.LSN)) })
+	p.positions = slices.CompactFunc(p.positions, func(a, b token.Position) bool { return a.Shard == b.Shard })
 	return p, nil
 }
 

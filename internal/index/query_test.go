@@ -17,7 +17,7 @@ func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testin
 		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 100_000 - lsn})
 	}
 	q := &api.QueryRequest{Match: record.Doc{}.With("v", record.Int(1)), Tokens: []string{token.Encode(0, 0, 2, 5), many.String()}}
-	p, err := leading(0).plan(&topology.View{}, q)
+	p, err := covered().plan(&topology.View{}, q)
 	if err != nil || !slices.Equal(p.positions, many.Positions[:1]) {
 		t.Errorf("%d positions, error %v", len(p.positions), err)
 	}

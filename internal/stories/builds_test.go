@@ -218,7 +218,7 @@ func (x build) plant(write func() *call, instead func(*wire.Effect)) {
 	write().succeeds()
 	instead(hold.Await().Request.GetFeed().Effects[0])
 	hold.Release()
-	x.Run(moment)
+	x.Run(tick)
 }
 
 func (x build) repair(id string, at int) *call {

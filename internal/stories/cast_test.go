@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	moment  = 10 * time.Millisecond // enough for all that is not held, too short for any timeout
+	moment  = 10 * time.Millisecond       // enough for all that is not held, too short for any timeout
+	tick    = shard.TickInterval + moment // enough for an index shard to log what it has been sent
 	timeout = 5 * time.Second
 	ok      = api.Error_UNSPECIFIED
 )

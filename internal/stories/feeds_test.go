@@ -25,7 +25,7 @@ func TestChangesThatArriveTwiceOrBackwardsCountOnce(t *testing.T) {
 		s.Run(moment)
 	}
 	takeAll(pushes[:3])
-	s.Run(moment)
+	s.Run(tick)
 
 	orders.list().shows("ann")
 	report := orders.shard().Report().Index
@@ -92,12 +92,25 @@ func TestWhileIndexingIsHeldBackNothingWrongIsSaid(t *testing.T) {
 
 // The first draft counted a fetch as soon as it was answered.
 func TestLagCountsChangesThatHaveArrivedAndAreNotApplied(t *testing.T) {
+	s := begin(t, func(s *story) { s.indexOptions.MaxChangesPerSecond = 100 })
+	orders := s.ready(openOrders())
+	s.flood(5000, 100*time.Millisecond, func() {})
+	s.Run(3 * time.Second)
+	s.expect(orders.list().lag() >= 3*time.Second, "lag hides the backlog")
+}
+
+func TestAChangeThatWasShownAndNeverLoggedIsNotTakenForGranted(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
 	s.Hold(commits(orders.shard()))
-	s.open("ann", 1).succeeds()
-	s.Run(3 * time.Second)
-	s.expect(orders.list().shows().lag() >= 3*time.Second, "lag hides the backlog")
+	written := s.open("ann", 1).token()
+	orders.list(written).succeedsAtOnce().shows("ann")
+
+	held := s.Hold(changes)
+	orders.shard().FailOver()
+	page := orders.list(written).waits(time.Second)
+	held.Release()
+	page.shows("ann")
 }
 
 func TestADeposedSourceProvesNothingAboutLag(t *testing.T) {

@@ -41,7 +41,7 @@ func TestUnderALeaseOnlyMarkedRowsAreChecked(t *testing.T) {
 	s.expect(orders.checks("bob") == 1, "a marked row that has left must be checked")
 
 	late.Release()
-	s.Run(moment)
+	s.Run(tick)
 	s.expect(orders.checks("bob") == 0 && orders.intents() == 0, "the mark outlived its change")
 }
 
@@ -69,7 +69,7 @@ func TestAMarkGuardsAnEntryThatHasYetToArrive(t *testing.T) {
 	s.open("cat", 3).succeeds()
 	s.closeOrder("cat").succeeds()
 	hold.Steal()[0].Take()
-	s.Run(moment)
+	s.Run(tick)
 	s.expect(orders.checks("ann", "bob") == 1, "the closed order was not checked")
 }
 
@@ -80,7 +80,7 @@ func TestAnEarlierChangeDoesNotEndALaterMark(t *testing.T) {
 	s.open("ann", 1).succeeds()
 	s.closeOrder("ann").succeeds()
 	takeAll(hold.Steal()[:2])
-	s.Run(moment)
+	s.Run(tick)
 	orders.list().shows("bob")
 }
 

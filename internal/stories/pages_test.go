@@ -162,6 +162,7 @@ func TestAPageOfLargeRowsEndsAtItsSize(t *testing.T) {
 	for i := range 11 {
 		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"note":%q`, i, strings.Repeat("x", 390_000)).succeedsAtOnce()
 	}
+	s.Run(time.Second)
 	for _, full := range []bool{false, true} {
 		s.scanned = 0
 		first := orders.query(&api.QueryRequest{Full: full}).shows(words("0 1 2 3 4 5")...)

@@ -47,6 +47,10 @@ func (sh *Shard) restore() *replica {
 	return &replica{sh.stage.open(sh.ID, sh.kind, space, m.State()), space}
 }
 
+// save is logged like a command. A machine may lay out its keys by when it is
+// saved, and replicas could otherwise not be compared.
+func save(m shard.Machine) any { return m.State() }
+
 // append logs an entry, and returns what the leader makes of it.
 func (sh *Shard) append(apply func(shard.Machine) any) (result any) {
 	sh.log = append(sh.log, apply)
@@ -70,7 +74,11 @@ func (sh *Shard) Elect() {
 		sh.compare(old.replica, t.replica)
 	}
 	sh.leader = t
-	sh.append(func(m shard.Machine) any { m.Begin(number); return nil })
+	sh.append(func(m shard.Machine) any {
+		save(m)
+		m.Begin(number)
+		return nil
+	})
 	t.Leader = t.replica.Lead(t)
 	t.tick()
 	for _, resend := range sh.parked {
@@ -243,6 +251,9 @@ func (t *term) tick() {
 	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {
 		t.tick()
 		t.Tick()
+		if t.leader == t && t.Now()%time.Second < shard.TickInterval {
+			t.append(save)
+		}
 	})
 }
 

@@ -89,15 +89,17 @@ func (o *Oracle) BeginChange(h Holder) bool {
 	return true
 }
 
-// EndChange notes how a change of email ended.
-func (o *Oracle) EndChange(h Holder, to string, outcome Outcome) {
+// EndChange notes how a change of email ended, and a rival's claim to the same
+// email. The account stays reserved for as long as that claim may arrive: if it
+// gave the email up again, the rival could rightly win it too.
+func (o *Oracle) EndChange(h Holder, to string, own, rival Outcome) {
 	a := o.account(h.ID)
 	a.Lock()
 	defer a.Unlock()
-	if outcome == Written {
+	if own == Written {
 		a.email, a.former = to, h.Email
 	}
-	if outcome != Unknown {
+	if own != Unknown && rival != Unknown {
 		a.changes++
 	}
 }
@@ -121,14 +123,12 @@ func (o *Oracle) CheckClaims(email string, errs ...error) {
 	}
 }
 
-// EndTheft stands in for EndChange after a sign-up with the holder's email. If
-// that may still arrive, the holder stays reserved, and so keeps the email.
-func (o *Oracle) EndTheft(h Holder, outcome Outcome) {
-	if outcome == Written {
+// EndTheft stands in for EndChange after a sign-up with the holder's email.
+func (o *Oracle) EndTheft(h Holder, thief Outcome) {
+	if thief == Written {
 		o.Wrong(TwoOwners, "a sign-up won %s, which belongs to account %d", h.Email, h.ID)
-		outcome = Unknown
 	}
-	o.EndChange(h, "", outcome)
+	o.EndChange(h, "", Refused, thief)
 }
 
 // CheckAccounts judges this part's accounts as the table has them at rest.

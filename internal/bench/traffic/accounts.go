@@ -51,12 +51,12 @@ func (r *run) signUpAs(email string, due oracle.Time) error {
 func (w *worker) changeEmail(due oracle.Time) {
 	for range draws {
 		if h := w.Oracle.Active(w.rng.Float64()); w.Oracle.BeginChange(h) {
-			w.claim(due, func(email string) error {
+			email, own, rival := w.claim(due, func(email string) error {
 				err := w.Store.ChangeEmail(background, h.Account, email)
-				w.Oracle.EndChange(h, email, oracle.OutcomeOf(err))
 				w.finishClaim(report.ChangeEmail, due, err)
 				return err
 			})
+			w.Oracle.EndChange(h, email, own, rival)
 			return
 		}
 	}
@@ -64,16 +64,19 @@ func (w *worker) changeEmail(due oracle.Time) {
 }
 
 // claim lets a write take a new email, sometimes while a sign-up wants the same.
-func (w *worker) claim(due oracle.Time, write func(email string) error) {
-	email := quillmart.Email(w.Oracle.NewID(w.now()))
+func (w *worker) claim(due oracle.Time, write func(email string) error) (email string, own, rival oracle.Outcome) {
+	email = quillmart.Email(w.Oracle.NewID(w.now()))
 	if w.rng.IntN(raceOdds) != 0 {
-		w.Oracle.CheckClaims(email, write(email))
-		return
+		err := write(email)
+		w.Oracle.CheckClaims(email, err)
+		return email, oracle.OutcomeOf(err), oracle.Refused
 	}
-	rival := make(chan error)
-	go func() { rival <- w.signUpAs(email, due) }()
+	raced := make(chan error)
+	go func() { raced <- w.signUpAs(email, due) }()
 	err := write(email)
-	w.Oracle.CheckClaims(email, err, <-rival)
+	rivalErr := <-raced
+	w.Oracle.CheckClaims(email, err, rivalErr)
+	return email, oracle.OutcomeOf(err), oracle.OutcomeOf(rivalErr)
 }
 
 // finishClaim counts "duplicate" as an answer.

@@ -206,7 +206,9 @@ func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
 		return
 	}
 	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), respond)
+	w.queued.Add(1)
 	w.lane.Post(func() {
+		w.queued.Add(-1)
 		w.lane.Foreground()
 		w.replicas.Serve(id, r)
 	})

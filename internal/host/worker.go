@@ -21,8 +21,9 @@ const (
 	// Work from peers was admitted elsewhere, and is never refused.
 	shedWritesAfter  = 15 * time.Millisecond
 	shedLookupsAfter = 100 * time.Millisecond
-	// A short queue is never refused, however slow the lane has just been.
-	shedBacklog   = 32
+	// So few clients are never refused, however slow the lane has just been:
+	// they are not the cause, and turning them away would not help.
+	fewQueued     = 64
 	maxLogBacklog = 64 << 20
 )
 
@@ -31,6 +32,7 @@ type worker struct {
 	*port
 	replicas *replica.Set
 	status   atomic.Pointer[status]
+	queued   atomic.Int32 // clients' requests that wait for the lane
 }
 
 type status struct {
@@ -84,8 +86,8 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 	if write {
 		limit = shedWritesAfter
 	}
-	backlog := w.lane.Backlog()
-	if backlog > maxBacklog/2 || backlog > shedBacklog && w.lane.Delay() > limit || write && w.host.cfg.Logs.Backlog() > maxLogBacklog {
+	late := w.queued.Load() > fewQueued && w.lane.Delay() > limit
+	if late || w.lane.Backlog() > maxBacklog/2 || write && w.host.cfg.Logs.Backlog() > maxLogBacklog {
 		return shard.Overloaded(rand.New(rand.NewPCG(uint64(w.lane.Now()), 0)), "node %d is overloaded", w.host.cfg.Node)
 	}
 	return nil

@@ -22,6 +22,8 @@ const (
 	logPieces = 64
 	// Queries see at most about so many effects that are not yet applied.
 	maxTakenEffects = 2048
+	// So few changes are no backlog, however slow the machine has just been.
+	fewEffects = 32
 )
 
 // intake is the queue of feeds between the network and the log, in order of
@@ -155,7 +157,7 @@ func (x *indexer) tickIntake(now time.Duration) {
 		x.skipStall(now)
 		return
 	}
-	if len(x.pending) > 0 {
+	if x.effects > fewEffects {
 		x.backlog = max(now-x.pending[0].arrived-shard.TickInterval, 0) // The first tick is spent on purpose.
 	}
 	if x.backlog < shard.TickInterval || elapsed == 0 {

@@ -19,6 +19,9 @@ import (
 const (
 	// The other replicas are asked once a node of unknown health has been silent for this long.
 	askOthersAfter = 100 * time.Millisecond
+	// At each tick they are asked for so many shards at most, by one call each.
+	// When a whole cluster is slow, asking more would only make it slower.
+	maxDoubts = 16
 	// The same node is asked again after this long, in case a message was lost.
 	resendAfter = 700 * time.Millisecond
 	// So many hints are followed at once. More mean that replicas point at each other.
@@ -40,6 +43,7 @@ type Router struct {
 	open    map[uint64]*call
 	order   []*call // open calls and some finished ones, oldest first
 	lastID  uint64
+	doubted []*call // scratch
 }
 
 type call struct {
@@ -94,7 +98,8 @@ func (r *Router) Replied(from uint32, id uint64, reply *wire.Reply) {
 		if code == api.Error_SHARD_GONE {
 			delete(r.leaders, shard)
 		} else if !reply.Follower {
-			r.leaders[shard] = from
+			c.target = from
+			r.learn(shard, from)
 		}
 		r.finish(c, reply)
 		return
@@ -106,9 +111,22 @@ func (r *Router) Replied(from uint32, id uint64, reply *wire.Reply) {
 	if hint == 0 || hint == c.target || r.node.Peer(hint).Down {
 		return // Tick tries again.
 	}
-	r.leaders[shard] = hint
 	if c.hints++; c.hints <= eagerHints {
 		r.aim(c, hint)
+	}
+	r.learn(shard, hint)
+}
+
+// learn notes a shard's leader, and brings it the calls that have waited long elsewhere.
+func (r *Router) learn(shard, leader uint32) {
+	if r.leaders[shard] == leader {
+		return
+	}
+	r.leaders[shard] = leader
+	for _, c := range r.order {
+		if c.done != nil && c.envelope.ToShard == shard && c.target != leader && r.lane.Now()-c.sentAt >= askOthersAfter {
+			r.aim(c, leader)
+		}
 	}
 }
 
@@ -131,6 +149,26 @@ func (r *Router) Tick() {
 		}
 	}
 	r.order = slices.DeleteFunc(r.order, func(c *call) bool { return c.done == nil })
+	r.askOthers()
+}
+
+// askOthers draws its calls at random, so that a shard that stays silent holds up no other.
+func (r *Router) askOthers() {
+	calls := r.doubted
+	r.lane.Rand().Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
+	asked := make([]uint32, 0, maxDoubts)
+	for _, c := range calls {
+		if shard := c.envelope.ToShard; len(asked) < maxDoubts && !slices.Contains(asked, shard) {
+			asked = append(asked, shard)
+			other := r.nextMember(shard, c.asked)
+			if other == c.target {
+				other = r.nextMember(shard, other)
+			}
+			r.send(c, other)
+		}
+	}
+	clear(calls)
+	r.doubted = calls[:0]
 }
 
 func (r *Router) chase(c *call, now time.Duration) {
@@ -144,11 +182,7 @@ func (r *Router) chase(c *call, now time.Duration) {
 	case waited >= resendAfter:
 		r.aim(c, c.target)
 	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
-		if other := r.nextMember(shard, c.asked); other != c.target {
-			r.send(c, other)
-		} else {
-			r.send(c, r.nextMember(shard, other))
-		}
+		r.doubted = append(r.doubted, c)
 	}
 }
 

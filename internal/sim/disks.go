@@ -10,6 +10,9 @@ import (
 // The faults that lose a disk's contents. A schedule has at most one, and it
 // befalls the world's suspect.
 
+// After a pause this long, a node must know that it is no witness any more.
+const longPause = 600 * time.Millisecond
+
 // oldDisk copies the disk, and later starts the node from the copy. Often it
 // sets the trap that the restart gate is there for: one node misses what the
 // suspect then forgets, and another, which has it, is away when those two meet.
@@ -24,7 +27,7 @@ func (w *world) oldDisk() {
 	w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	trap := w.chance(70)
 	if trap {
-		head := between(w.schedule, 0, age/2)
+		head := oneOf(w.schedule, 0, between(w.schedule, 0, age/2))
 		w.during(head, func() { others[0].takeAway(age - head) })
 	}
 	w.during(age, func() {
@@ -43,10 +46,10 @@ func (w *world) oldDisk() {
 }
 
 func (m *machine) takeAway(d time.Duration) {
-	switch m.rand.IntN(4) {
-	case 0:
+	switch m.rand.IntN(5) {
+	case 0, 1:
 		m.freeze(d)
-	case 1:
+	case 2:
 		m.cut(m.String()+" is cut off", d, func(from, to *machine) bool { return from == m || to == m })
 	default:
 		m.keepDown(d, m.chance(50))
@@ -71,7 +74,7 @@ func (w *world) inWindow(old *disk) bool {
 
 // overhear notes the suspect's beats.
 func (p *process) overhear(to *process, data []byte) {
-	if p.machine != p.suspect || p.healed || to.thawAt-p.now > time.Second {
+	if p.machine != p.suspect || p.healed || to.thawAt-p.now > longPause {
 		return
 	}
 	var frame wire.Frame

@@ -33,3 +33,9 @@ Someone who had not written the core read it against the design. Each finding wa
 | Every position in a query's tokens became a waiter, in a sorted list. One token can name 100,000 for one shard. | `index`: `TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave` |
 | A page copied as many entries as its limit before it was cut to 2 MB: up to 400 MB, with a large included field. | `stories`: `TestAPageOfLargeRowsEndsAtItsSize` |
 | A page of one row stepped over stale entries one round trip at a time, so the oldest row of a queue could time out while indexing was held back. | `stories`: `TestASmallPageGetsPastManyRowsThatHaveLeftInFewRounds` |
+
+The stories were then tried against 29 faults planted by hand in `base` and `index`. Five went unnoticed at first: three because the
+chunk overtook a change that was shown but not yet logged, so the race never took place. All 29 now fail a story.
+
+Known, and left: a filter that few rows pass reads on until its page is full. Over a large value it runs out of time at every try,
+since a page may not be short and so cannot hand back a cursor.

@@ -20,6 +20,7 @@ func TestAStaleChunkUndoesNeitherANewerWriteNorADelete(t *testing.T) {
 	s.put("ann", `"merchant":1,"open":true,"at":1,"note":"new"`).succeedsAtOnce()
 	s.delete("bob").succeedsAtOnce()
 	s.open("cat", 0).succeedsAtOnce()
+	s.Run(tick)
 	stale.Release()
 
 	page := orders.finish().list().shows("cat", "ann").reply.GetQuery()
@@ -35,7 +36,8 @@ func TestAChunkAfterItsScanIsDoneIsRefused(t *testing.T) {
 	stale := hold.Await()
 	hold.Release()
 	orders.finish()
-	s.delete("ann").succeedsAtOnce()
+	s.delete("ann").succeeds()
+	s.Run(tick)
 
 	stale.Take()
 	s.Run(moment)

@@ -176,6 +176,12 @@ func TestALeaseHoldsOnlyOnceItsChangesAreApplied(t *testing.T) {
 	orders.list().shows("bob")
 }
 
+func TestAnIndexLeaderThatMayBeDeposedAnswersNoPageWhateverItsLeases(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	s.Hold(confirmations(orders.shard()))
+	orders.list().gets(api.Error_UNAVAILABLE)
+}
+
 func TestASuspendedMachineLosesItsLeasesByTheWallClock(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	orders.shard().Suspended = time.Minute

@@ -244,7 +244,7 @@ func TestOnlyAHotValueIsSpread(t *testing.T) {
 func TestCatchingUpIsNotMistakenForHeat(t *testing.T) {
 	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
 	orders := s.ready(fourShards())
-	s.open("ann", 1).succeeds()
+	s.open("ann", 1).succeedsAtOnce()
 	held := s.Hold(changes)
 	s.flood(100, 5*time.Second, func() {})
 	held.Release()

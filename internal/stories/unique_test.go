@@ -114,6 +114,19 @@ func TestAClaimIsNeverDroppedForItsAge(t *testing.T) {
 	s.signUp("bob", "a@x").gets(api.Error_DUPLICATE)
 }
 
+func TestALaterCommitDoesNotRaiseTheFloorPastALiveClaim(t *testing.T) {
+	s := begin(t)
+	s.ready(unique("email"))
+	granted := s.Hold(answered(intent))
+	ann := s.signUp("ann", "a@x")
+	granted.Await()
+	s.put(s.neighbours("ann", 1)[0], `"n":1`).succeeds()
+	bob := s.signUp("bob", "a@x").waits(time.Second)
+	granted.Release()
+	ann.succeeds()
+	bob.gets(api.Error_DUPLICATE)
+}
+
 func TestAHolderWhoseShardIsDownIsNeverGuessedAt(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))

@@ -68,3 +68,22 @@ func TestAResultIsKeptForTenMinutesAndThenGoes(t *testing.T) {
 	s.Run(2 * time.Minute)
 	s.expect(home.Stored('i') == 0, "results are left")
 }
+
+func TestAWriteSentToTheWrongShardIsRefused(t *testing.T) {
+	s := begin(t)
+	s.write("bob", putOf("ann", `"n":1`)).gets(api.Error_INVALID)
+}
+
+func TestWritesThatWaitForALatchEndWithTheirTable(t *testing.T) {
+	s := begin(t)
+	s.ready(unique("email"))
+	hold := s.Hold(answered(intent))
+	first, second := s.signUp("ann", "a@x"), s.signUp("ann", "b@x")
+	hold.Await()
+	s.table.Dropping = true
+	s.Publish(s.table)
+	s.Run(tick)
+	hold.Release()
+	first.gets(api.Error_SHARD_GONE)
+	second.gets(api.Error_SHARD_GONE)
+}

@@ -1,0 +1,129 @@
+package lane
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+type handClock struct{ now time.Duration }
+
+func (c *handClock) Now() time.Duration { return c.now }
+func (c *handClock) Wall() time.Time    { return time.Unix(0, int64(c.now)) }
+
+// diary is a lane that notes what it has done.
+type diary struct {
+	*Lane
+	clock   handClock
+	entries []string
+}
+
+func newDiary() *diary {
+	d := &diary{}
+	d.Lane = New(&d.clock, 1, func(work func()) { work() }, d.note("flush"))
+	return d
+}
+
+func (d *diary) note(what string) func() { return func() { d.entries = append(d.entries, what) } }
+
+func (d *diary) turn(t *testing.T, want ...string) {
+	t.Helper()
+	d.entries = nil
+	if worked := d.Turn(); worked != (len(want) > 0) || !slices.Equal(d.entries, want) {
+		t.Fatalf("the turn did %q, want %q", d.entries, want)
+	}
+}
+
+func TestATurnRunsPostsThenDueTimersThenFlushesOnce(t *testing.T) {
+	d := newDiary()
+	d.After(3, d.note("not due"))
+	d.After(2, d.note("second"))
+	d.After(2, d.note("third"))
+	d.After(1, d.note("first"))
+	d.Post(d.note("a"))
+	d.Post(d.note("b"))
+	d.clock.now = 2
+	d.turn(t, "a", "b", "first", "second", "third", "flush")
+	d.turn(t)
+	if d.NextTimer() != 3 || d.Backlog() != 0 {
+		t.Errorf("next timer %v, backlog %d", d.NextTimer(), d.Backlog())
+	}
+}
+
+func TestWorkThatMakesMoreWorkCannotKeepATurnFromEnding(t *testing.T) {
+	d := newDiary()
+	d.Post(func() { d.Post(d.note("post")) })
+	d.After(0, func() { d.After(0, d.note("timer")) })
+	d.turn(t, "flush")
+	d.turn(t, "post", "timer", "flush")
+}
+
+func TestEveryKeepsItsPhaseAndSkipsWhatItMissed(t *testing.T) {
+	d := newDiary()
+	d.clock.now = 3
+	d.Every(10, d.note("tick"))
+	d.clock.now = 47
+	d.turn(t, "tick", "flush")
+	if d.NextTimer() != 50 {
+		t.Errorf("the next tick is at %d", d.NextTimer())
+	}
+}
+
+func TestBackgroundWorkYieldsToClients(t *testing.T) {
+	d := newDiary()
+	var running []func()
+	for range idleJobs + 2 {
+		d.Background(func(finish func()) { running = append(running, finish) })
+	}
+	after := func(wait time.Duration, want int) {
+		t.Helper()
+		for d.clock.now += wait; d.Turn(); {
+		}
+		if len(running) != want {
+			t.Fatalf("%d jobs have started, want %d", len(running), want)
+		}
+	}
+	after(0, idleJobs)
+
+	const took = 10 * time.Millisecond
+	for range busyRequests {
+		d.Foreground()
+	}
+	after(took, idleJobs)
+	for _, finish := range running {
+		finish()
+	}
+	after(restFactor*took-1, idleJobs)
+	after(1, idleJobs+1)
+}
+
+type realClock struct{ start time.Time }
+
+func (c realClock) Now() time.Duration { return time.Since(c.start) }
+func (c realClock) Wall() time.Time    { return time.Now() }
+
+// The race detector checks that they run one at a time.
+func TestARunningLaneLosesNoPostAndNoTimer(t *testing.T) {
+	const posters, each = 4, 500
+	l := New(realClock{time.Now()}, 1, nil, func() {})
+	ctx, stop := context.WithCancel(t.Context())
+	var all sync.WaitGroup
+	left := posters * each
+	for range posters {
+		all.Go(func() {
+			for i := range each {
+				l.Post(func() {
+					l.After(time.Duration(i)*time.Microsecond, func() {
+						if left--; left == 0 {
+							stop()
+						}
+					})
+				})
+			}
+		})
+	}
+	l.Run(ctx)
+	all.Wait()
+}

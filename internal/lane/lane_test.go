@@ -109,6 +109,7 @@ func TestARunningLaneLosesNoPostAndNoTimer(t *testing.T) {
 	const posters, each = 4, 500
 	l := New(realClock{time.Now()}, 1, nil, func() {})
 	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	var all sync.WaitGroup
 	left := posters * each
 	for range posters {

@@ -79,7 +79,7 @@ func (sh *Shard) Elect() {
 		m.Begin(number)
 		return nil
 	})
-	t.Leader = t.replica.Lead(t)
+	t.Leader = t.Lead(t)
 	t.tick()
 	for _, resend := range sh.parked {
 		resend()

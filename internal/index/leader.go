@@ -204,6 +204,6 @@ func (m *machine) refusal(view *topology.View) *api.Error {
 // see every holder, or the build that it replaces may still answer. The catalog
 // alone is not enough: it may have given up on this build, or be an old copy.
 func (l *leader) refusesClaims() bool {
-	listed := l.listed(l.term.View())
-	return l.state.Lost || l.index.Rebuild && (!l.state.Validated || listed == nil || listed.State == api.Index_BUILDING)
+	state := l.listed(l.term.View()).GetState()
+	return l.state.Lost || l.index.Rebuild && (!l.state.Validated || state != api.Index_READY && state != api.Index_RETIRING)
 }

@@ -184,6 +184,16 @@ func TestAUniqueRebuildThatIsItselfReplacedGrantsNothing(t *testing.T) {
 	s.signUp("bob", "a@x").gets(api.Error_INDEX_NOT_READY)
 }
 
+// It sees every holder, but the first build may still be telling someone that the value is free.
+func TestAUniqueRebuildThatIsReplacedJustBeforeItIsReadyGrantsNothing(t *testing.T) {
+	s, next, release := unscannedEmail(t)
+	release()
+	s.RunUntil(next.covered)
+	s.home("bob").View = s.View()
+	next.rebuild()
+	s.signUp("bob", "b@x").gets(api.Error_INDEX_NOT_READY)
+}
+
 func TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))

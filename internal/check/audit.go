@@ -115,6 +115,8 @@ func (c *checker) checkProgress() {
 func (c *checker) count(op *history.Op) {
 	kind := string(op.Kind)
 	switch x := c.index(op.Table, op.Index); {
+	case op.Kind == history.KindScan:
+		kind = "get" // Scans are too few to have a share of their own. The audit demands one.
 	case x == nil:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,40 +35,56 @@ func Whole(status *api.StatusReply) error {
 	return nil
 }
 
-// Settle waits until the cluster is whole, and the run's indexes are ready and
-// current and hold no intent. It returns those indexes.
-func (w *Workload) Settle(ctx context.Context) (indexes []*api.IndexStatusReply, err error) {
+// settle waits until the cluster has been at rest for as long as a healthy index
+// may lag, and returns the run's indexes. A hand-over makes lag unknown for a moment.
+func (w *Workload) settle(ctx context.Context) (indexes []*api.IndexStatusReply, err error) {
+	var version uint64
+	restless := time.Now()
 	err = Await(ctx, func(ctx context.Context) error {
 		status, err := w.Admin().Status(ctx, &api.StatusRequest{})
+		if err == nil {
+			indexes = slices.DeleteFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Table != w.Accounts && x.Table != w.Orders })
+			err = cmp.Or(Whole(status), unrest(status, indexes))
+		}
+		for _, s := range status.GetShards() {
+			if s.Shard.Version > version {
+				version, restless = s.Shard.Version, time.Now()
+			}
+		}
 		if err != nil {
-			return err
+			restless = time.Now()
+		} else if time.Since(restless) <= healthyLag {
+			err = errors.New("the cluster does not stay at rest")
 		}
-		if err := Whole(status); err != nil {
-			return err
-		}
-		indexes = nil
-		for _, x := range status.Indexes {
-			if x.Table != w.Accounts && x.Table != w.Orders {
-				continue
-			}
-			if x.Index.State != api.Index_READY || x.LagMs == nil || int64(x.GetLagMs()) > healthyLag.Milliseconds() || x.Intents > 0 {
-				return fmt.Errorf("index %s is %v, with %d intents and a lag of %d ms (known: %t)", x.Index.Name, x.Index.State, x.Intents, x.GetLagMs(), x.LagMs != nil)
-			}
-			indexes = append(indexes, x)
-		}
-		if len(status.Problems) > 0 {
-			return errors.New(strings.Join(status.Problems, " "))
-		}
-		return nil
+		return err
 	})
 	return indexes, err
+}
+
+// unrest complains unless the indexes are ready and current and hold no intent,
+// every shard has the leader that it should, and status sees no problem.
+func unrest(status *api.StatusReply, indexes []*api.IndexStatusReply) error {
+	for _, x := range indexes {
+		if x.Index.State != api.Index_READY || x.LagMs == nil || int64(x.GetLagMs()) > healthyLag.Milliseconds() || x.Intents > 0 {
+			return fmt.Errorf("index %s is %v, with %d intents and a lag of %d ms (known: %t)", x.Index.Name, x.Index.State, x.Intents, x.GetLagMs(), x.LagMs != nil)
+		}
+	}
+	for _, s := range status.Shards {
+		if s.Leader != s.Shard.PreferredLeader {
+			return fmt.Errorf("shard %d is led by node %d instead of %d", s.Shard.Id, s.Leader, s.Shard.PreferredLeader)
+		}
+	}
+	if len(status.Problems) > 0 {
+		return errors.New(strings.Join(status.Problems, " "))
+	}
+	return nil
 }
 
 // Audit ends a run. Every fault must have been healed, and every recorder must
 // have stopped. It records what the checker needs to compare indexes with tables.
 func (w *Workload) Audit(ctx context.Context) error {
 	w.Note("waiting for the cluster to settle")
-	if _, err := w.Settle(ctx); err != nil {
+	if _, err := w.settle(ctx); err != nil {
 		return fmt.Errorf("the cluster did not settle: %w", err)
 	}
 	w.Note("audit")
@@ -78,8 +95,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 		account := record{"id": int64(-1 - n), "email": hotEmail(n), "handle": fmt.Sprint("handle", n), "stamp": "audit"}
 		auditor.Write(&api.WriteRequest{Table: w.Accounts, Fields: account.Encode()})
 	}
-	Sleep(ctx, healthyLag)
-	indexes, err := w.Settle(ctx)
+	indexes, err := w.settle(ctx)
 	if err != nil {
 		return fmt.Errorf("the cluster did not stay settled: %w", err)
 	}

@@ -67,8 +67,15 @@ func (k *worker) createOrder() {
 	k.writeOrder(k.put(k.Orders, order), order)
 }
 
+// closeOrder closes a recent order, or the oldest of its merchant.
 func (k *worker) closeOrder() {
 	order := k.recent.pick(k.rng)
+	if k.chance(25) {
+		oldest := k.Query(&api.QueryRequest{Table: k.Orders, Index: OpenByMerchant, Match: order.Pick("merchant_id").Encode(), Limit: 1})
+		if len(oldest.Rows) > 0 {
+			order = with(order, oldest.Rows[0].Record)
+		}
+	}
 	if k.chance(15) {
 		k.writeOrder(k.delete(k.Orders, order["id"]), order)
 	} else {
@@ -164,9 +171,12 @@ func (k *worker) queryNear(order record) *api.QueryRequest {
 	}
 	query := &api.QueryRequest{
 		Table: x.Table, Index: x.Name, Match: order.Pick(x.Partition...).Encode(),
-		Descending: k.chance(70), Limit: [...]uint32{1, 3, 5, 10, 20, 50}[k.rng.IntN(6)], Full: k.chance(15),
+		Descending: k.chance(60), Limit: [...]uint32{1, 3, 5, 10, 20, 50}[k.rng.IntN(6)], Full: k.chance(15),
 	}
-	if !query.Descending || len(x.Sort) > 1 || k.chance(50) {
+	if k.chance(2) {
+		query.Limit = 200
+	}
+	if k.chance(60) {
 		start := &api.Bound{Fields: order.Pick(x.Sort[:1+k.rng.IntN(len(x.Sort))]...).Encode(), Exclusive: k.chance(10)}
 		var end *api.Bound
 		if k.chance(10) {

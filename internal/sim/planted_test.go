@@ -45,6 +45,9 @@ func TestPlantedBugs(t *testing.T) {
 			if *planted {
 				b.hunt(t, overlay)
 			}
+			if *plantedChaos > 0 {
+				huntWithChaos(t, overlay)
+			}
 		})
 	}
 }

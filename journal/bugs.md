@@ -39,3 +39,11 @@ chunk overtook a change that was shown but not yet logged, so the race never too
 
 Known, and left: a filter that few rows pass reads on until its page is full. Over a large enough value it must run out of time at every try,
 since a page may not be short and so cannot hand back a cursor.
+
+## Found by `ledgerline chaos` and the races on real processes
+
+| What was wrong | How it showed | The fix | What holds it |
+|---|---|---|---|
+| A node that was starting, or full, turned calls away before reading them, with `unavailable` or `overloaded`. To a retry that means that no try was written, though the first had been. The Go client hid this, and the simulation has no front door. | P1, in 4 of the first 5 runs with kills, through the clients that keep asking one node. | The door reads a refused write, and tells a retry `outcome_unknown`. | `TestANodeThatIsStartingDoesNotDenyAnEarlierTry` |
+| The unique rebuild that was itself replaced (above). | P2: two accounts got one email, 67 ms after the catalog replaced the rebuild. Seed 202, with a change log of 2 KiB. | A script had found it minutes earlier. Reading its fix showed one more case: a rebuild that is covered, and replaced before it is ready, still granted claims while the first build might answer "not found". | `TestAUniqueRebuildThatIsReplacedJustBeforeItIsReadyGrantsNothing` |
+| A token query that was not current ended as `unavailable`, on a very busy machine. The shard gave up only 100 ms before its caller, so its reason presumably came too late. | `TestRaces`, once. | The margin is a fifth of the timeout, up to 500 ms. | `TestRaces`, "indexing is held back" |

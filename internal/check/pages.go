@@ -53,7 +53,7 @@ func (c *checker) checkPages(x *index) {
 		}
 		p.after = mark{since: p.since}
 		if op.Search.Cursor != "" {
-			known := false
+			var known bool
 			if p.after, known = marks[[2]string{op.Client, op.Search.Cursor}]; !known {
 				p.after.since = dawn
 			}

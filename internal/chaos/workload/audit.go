@@ -125,8 +125,10 @@ func (w *Workload) verify(ctx context.Context, x *api.IndexStatusReply, shard ui
 		step, cancel := context.WithTimeout(ctx, patience)
 		reply, err := w.Admin().Verify(step, req)
 		cancel()
-		if err != nil || len(reply.Drift) > 0 {
-			return fmt.Errorf("verify shard %d of %s: drift %v, error %v", shard, x.Index.Name, reply.GetDrift(), err)
+		if err != nil {
+			return fmt.Errorf("verify shard %d of %s: %w", shard, x.Index.Name, err)
+		} else if len(reply.Drift) > 0 {
+			return fmt.Errorf("shard %d of %s has drifted: %v", shard, x.Index.Name, reply.Drift)
 		}
 		if req.Cursor = reply.Cursor; len(req.Cursor) == 0 {
 			return nil

@@ -89,8 +89,10 @@ func (w *Workload) create(ctx context.Context) error {
 		}
 	}
 	for _, create := range w.first {
-		if built, err := w.AwaitBuild(ctx, create.Name); err != nil || built.State != api.Index_READY {
-			return fmt.Errorf("index %s over an empty table is not ready: %v %v", create.Name.Index, built.GetFailure(), err)
+		if built, err := w.AwaitBuild(ctx, create.Name); err != nil {
+			return err
+		} else if built.State != api.Index_READY {
+			return fmt.Errorf("index %s has failed: %s", create.Name.Index, built.Failure)
 		}
 	}
 	return nil

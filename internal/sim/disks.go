@@ -94,7 +94,15 @@ func (w *world) emptyDisk() {
 
 // loseMachine takes the suspect away for good. See world.giveUpOnLost for the operator's part.
 func (w *world) loseMachine() {
-	w.note("%s is lost for good", w.suspect)
-	w.suspect.crash(true)
-	w.suspect.held++
+	if w.chance(40) { // It goes while everybody is at the gate.
+		w.crashMany()
+	}
+	w.during(w.upTo(time.Second), func() {
+		w.note("%s is lost for good", w.suspect)
+		w.suspect.crash(true)
+		w.suspect.held++
+	})
+	if w.chance(30) {
+		w.inject(w.upTo(2*time.Second), w.crashMany)
+	}
 }

@@ -32,9 +32,15 @@ func (w *world) planFaults(within time.Duration) {
 		w.inject(at, oneOf(w.schedule, kinds...))
 	}
 	// The promises allow for the loss of one disk at a time.
-	if w.chance(60) {
-		w.inject(between(w.schedule, 0, within/2), oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.emptyDisk, w.loseMachine))
+	if w.chance(40) {
+		return
 	}
+	at = between(w.schedule, 0, within/2)
+	if w.chance(50) { // Most of the bugs found so far needed replicas on the move as well.
+		w.inject(at, oneOf(w.schedule, w.drainOne, w.addMachine))
+		at += between(w.schedule, 0, time.Second)
+	}
+	w.inject(at, oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.emptyDisk, w.loseMachine, w.loseMachine))
 }
 
 func (w *world) inject(after time.Duration, fault func()) {
@@ -48,7 +54,7 @@ func (w *world) inject(after time.Duration, fault func()) {
 
 // harass aims a fault at something that has just begun, and will soon be over.
 func (w *world) harass() {
-	w.inject(w.upTo(time.Second), oneOf(w.schedule, w.addNoise, w.addNoise, w.crashOne, w.isolateOne, w.stallLinks, w.freezeOne))
+	w.inject(w.upTo(time.Second), oneOf(w.schedule, w.addNoise, w.addNoise, w.crashOne, w.crashMany, w.isolateOne, w.stallLinks, w.freezeOne))
 }
 
 // during undoes a fault after a while, or when everything is healed.

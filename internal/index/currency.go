@@ -12,61 +12,75 @@ import (
 
 const never = time.Duration(-1)
 
+// moment is read from both clocks, since the monotonic one stops while a machine is suspended.
+type moment struct {
+	at   time.Duration
+	wall time.Time
+}
+
+func (x *indexer) now() moment { return moment{x.term.Now(), x.term.Wall()} }
+
+// age goes by whichever clock has run further. That of a moment that never was is unknownLag.
+func (m moment) age(now moment) time.Duration {
+	if m.at == never {
+		return time.Duration(unknownLag)
+	}
+	return max(now.at-m.at, now.wall.Sub(m.wall))
+}
+
+// earliest is at least as old as either moment.
+func earliest(a, b moment) moment {
+	if b.wall.Before(a.wall) {
+		a.wall = b.wall
+	}
+	return moment{min(a.at, b.at), a.wall}
+}
+
 // stamp is when a fetch was sent, and whether its answer was a lease.
 type stamp struct {
-	sentAt   time.Duration
-	sentWall time.Time
-	lease    bool
+	sent  moment
+	lease bool
 }
 
 // currency is what the stamps of one source, or of all, have proved.
-type currency struct {
-	currentAt  time.Duration
-	leasedAt   time.Duration
-	leasedWall time.Time
-}
+type currency struct{ current, granted moment }
 
-var unproved = currency{currentAt: never, leasedAt: never}
+var unproved = currency{moment{at: never}, moment{at: never}}
 
 func (c *currency) prove(s *stamp) {
-	c.currentAt = max(c.currentAt, s.sentAt)
-	if s.lease && s.sentAt > c.leasedAt {
-		c.leasedAt, c.leasedWall = s.sentAt, s.sentWall
+	if s.sent.at > c.current.at {
+		c.current = s.sent
+	}
+	if s.lease && s.sent.at > c.granted.at {
+		c.granted = s.sent
 	}
 }
 
-// leased goes by whichever clock has run further, since the monotonic one stops
-// while a machine is suspended.
-func (c currency) leased(now time.Duration, wall time.Time) bool {
-	return c.leasedAt != never && now-c.leasedAt < wire.LeaseTime && wall.Sub(c.leasedWall) < wire.LeaseTime
-}
+func (c *currency) leased(now moment) bool { return c.granted.age(now) < wire.LeaseTime }
 
 // oldest returns what holds for every source.
-func (x *indexer) oldest() currency {
+func (x *indexer) oldest() *currency {
 	if x.proved {
 		x.proved, x.all = false, x.feeds[0].currency
 		for _, s := range x.feeds {
-			x.all.currentAt, x.all.leasedAt = min(x.all.currentAt, s.currentAt), min(x.all.leasedAt, s.leasedAt)
-			if s.leasedWall.Before(x.all.leasedWall) {
-				x.all.leasedWall = s.leasedWall
-			}
+			x.all = currency{earliest(x.all.current, s.current), earliest(x.all.granted, s.granted)}
 		}
 	}
-	return x.all
+	return &x.all
 }
 
 // wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
 func (x *indexer) wantsLease(s *source) bool {
-	return !x.unique() && !x.index.Definition.CheckOnRead && x.term.Now()-max(s.currentAt, x.startedAt) < wire.LeaseTime
+	return !x.unique() && !x.index.Definition.CheckOnRead && x.term.Now()-max(s.current.at, x.startedAt) < wire.LeaseTime
 }
 
 // trust returns a test for the entries that are known to match now, unchecked.
 // It holds for as long as the caller runs without a break.
 func (x *indexer) trust() func(entry) bool {
-	now, wall := x.term.Now(), x.term.Wall()
-	all := x.oldest().leased(now, wall)
+	now := x.now()
+	all := x.oldest().leased(now)
 	return func(e entry) bool {
-		return x.intents.in(e.key) == nil && (all || x.feeds[x.sourceOf(e.recordKey())].leased(now, wall))
+		return x.intents.in(e.key) == nil && (all || x.feeds[x.sourceOf(e.recordKey())].leased(now))
 	}
 }
 
@@ -76,13 +90,7 @@ type lag time.Duration
 const unknownLag = lag(math.MaxInt64)
 
 // lag is the age of the source that has gone longest without proof of being current.
-func (x *indexer) lag() lag {
-	oldest := x.oldest().currentAt
-	if oldest == never {
-		return unknownLag
-	}
-	return lag(x.term.Now() - oldest)
-}
+func (x *indexer) lag() lag { return lag(x.oldest().current.age(x.now())) }
 
 // milliseconds rounds up, and is nil if the lag is unknown.
 func (l lag) milliseconds() *uint32 {

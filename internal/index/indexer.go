@@ -173,7 +173,7 @@ func (x *indexer) fetch(s *source) {
 func (x *indexer) call(s *source, fetch *wire.Fetch, returned func()) {
 	fetch.Build, fetch.Checkpoint, fetch.Received, fetch.InStep = x.index.Build, x.state.Checkpoints[s.position], s.received, s.inStep
 	fetch.WantsLease, fetch.BacklogMs, fetch.Spreads = x.wantsLease(s), uint32(x.backlog.Milliseconds()), x.state.Spreads
-	sent := &stamp{sentAt: x.term.Now(), sentWall: x.term.Wall()}
+	sent := &stamp{sent: x.now()}
 	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		returned()
 		feed := reply.GetFeed()
@@ -238,7 +238,7 @@ func (x *indexer) reach(s *source, lsn uint64, proof *stamp) {
 		s.waiters = s.waiters[1:]
 		w.arrive()
 	}
-	for len(s.catchUps) > 0 && s.catchUps[0].since < s.currentAt {
+	for len(s.catchUps) > 0 && s.catchUps[0].since < s.current.at {
 		c := s.catchUps[0]
 		s.catchUps = s.catchUps[1:]
 		c.arrive()

@@ -136,7 +136,7 @@ func (x *indexer) noteMore(s *source, more bool) {
 		return
 	}
 	s.inStep = false
-	if s.behindSince == 0 && s.currentAt != never && now-s.currentAt < healthyLag {
+	if s.behindSince == 0 && s.current.at != never && now-s.current.at < healthyLag {
 		s.behindSince = now
 	}
 }

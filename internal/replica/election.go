@@ -83,6 +83,12 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	if w.From == r.leader {
 		r.leaderLost(stagger) // It has stepped down, or restarted.
 	}
+	if later := w.Term - 1; preVote && later > r.raft.BasicStatus().GetTerm() {
+		// The asker is already in a later term. A leader whose own voters have all
+		// been replaced meanwhile would hear of that from nobody else.
+		r.enterTerm(later)
+		r.flush()
+	}
 	if preVote && r.leader != 0 {
 		r.heldVote, r.heldAt = w, now
 		if r.term != nil {

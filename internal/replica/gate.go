@@ -60,12 +60,16 @@ func (g *gate) floor() (floor position) {
 	return floor
 }
 
+func (r *replica) newestGroup() *wire.Group {
+	if r.gate.group.GetIndex() > r.applied.Group.Index {
+		return r.gate.group
+	}
+	return r.applied.Group
+}
+
 // gateVoters returns the other voters of the newest group known, and any that may have joined it.
 func (r *replica) gateVoters() (others []*api.Member) {
-	group, plan := r.applied.Group, r.set.View().Shard(r.shard)
-	if r.gate.group.GetIndex() > group.Index {
-		group = r.gate.group
-	}
+	group, plan := r.newestGroup(), r.set.View().Shard(r.shard)
 	voters := group.Voters
 	if len(voters) == 0 {
 		voters = plan.GetMembers()
@@ -134,7 +138,8 @@ func (r *replica) tickGate(now time.Duration) {
 		r.gate.askAt = now + gateAskInterval
 		// The catalog's members too: this disk's voters may all have moved on.
 		for _, m := range r.addOthers(r.gateVoters(), r.set.View().Shard(r.shard).GetMembers()...) {
-			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: &wire.GateQuery{To: m.Replica, Run: r.set.Run}}})
+			query := &wire.GateQuery{To: m.Replica, Run: r.set.Run, PlacementVersion: r.newestGroup().PlacementVersion}
+			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: query}})
 		}
 		if r.gate.ajar {
 			r.lowerFloor()
@@ -144,19 +149,28 @@ func (r *replica) tickGate(now time.Duration) {
 }
 
 func (r *replica) answerGate(from uint32, q *wire.GateQuery) {
-	if q.To != r.id {
-		return
-	}
 	r.flush() // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
-	if status.GetCommit() > r.applied.Index+maxUnapplied {
+	if unapplied := status.GetCommit() - r.applied.Index; unapplied > maxUnapplied || unapplied > 0 && r.gate.shut() {
 		return // It is still replaying its log, and will be asked again.
 	}
-	last := r.lastEntry()
-	r.send(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: &wire.GateAnswer{
-		From: r.id, Run: q.Run, Term: status.GetTerm(), LastTerm: last.term, LastIndex: last.index,
-		Group: r.applied.Group, Promoted: r.promoted(),
-	}}})
+	answer := &wire.GateAnswer{From: r.id, Run: q.Run, Term: status.GetTerm(), Group: r.applied.Group, Promoted: r.promoted()}
+	// Whatever committed entries a learner holds, some voter reports too. And since
+	// it cannot campaign, a floor that only it had reached would block everyone.
+	if memberOf(r.applied.Group.Voters, r.id) != nil {
+		last := r.lastEntry()
+		answer.LastTerm, answer.LastIndex = last.term, last.index
+	}
+	r.send(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: answer}})
+}
+
+// answerForStranger says "nothing" for a replica that this node has yet to hear of.
+// If it is one of the catalog's, the node will not hear before that gate opens.
+func (s *Set) answerForStranger(from, shard uint32, q *wire.GateQuery) {
+	if s.View().Version < q.PlacementVersion {
+		answer := &wire.GateAnswer{From: q.To, Run: q.Run}
+		s.Send(from, &wire.Envelope{ToShard: shard, FromShard: shard, Body: &wire.Envelope_GateAnswer{GateAnswer: answer}})
+	}
 }
 
 func (r *replica) gateAnswered(a *wire.GateAnswer) {

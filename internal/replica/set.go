@@ -146,7 +146,10 @@ func (s *Set) newSpace() uint64 { return s.Lane.Rand().Uint64()>>1 | 1 }
 
 // Receive takes an envelope from another replica of the same shard.
 func (s *Set) Receive(from uint32, e *wire.Envelope) {
-	if r := s.byShard[e.ToShard]; r != nil {
+	r := s.byShard[e.ToShard]
+	if q := e.GetGateQuery(); q != nil && (r == nil || r.id != q.To) {
+		s.answerForStranger(from, e.ToShard, q)
+	} else if r != nil {
 		r.receive(from, e)
 	}
 }

@@ -223,9 +223,9 @@ func (t *term) tick(now time.Duration) {
 		r.touch()
 		r.flush()
 	}
+	t.tickTransfers(now) // The term's first commit may itself wait for one.
 	if t.leader != nil && t.current() {
 		t.tickConfirm(now)
-		t.tickTransfers(now)
 		t.move(now)
 		t.leader.Tick()
 	}

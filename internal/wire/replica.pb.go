@@ -643,9 +643,12 @@ type GateQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    uint64                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
 	// The asker's run, so that no answer to an earlier run is counted.
-	Run           uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// That of the newest group that the asker knows. A node whose catalog is
+	// older cannot have removed the replica, though its disk may have forgotten it.
+	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GateQuery) Reset() {
@@ -688,6 +691,13 @@ func (x *GateQuery) GetTo() uint64 {
 func (x *GateQuery) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *GateQuery) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
 	}
 	return 0
 }
@@ -1109,10 +1119,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"-\n" +
+	"generation\"Z\n" +
 	"\tGateQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xea\x01\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12+\n" +
+	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\"\xea\x01\n" +
 	"\n" +
 	"GateAnswer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x10\n" +

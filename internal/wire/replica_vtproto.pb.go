@@ -239,6 +239,7 @@ func (m *GateQuery) CloneVT() *GateQuery {
 	r := new(GateQuery)
 	r.To = m.To
 	r.Run = m.Run
+	r.PlacementVersion = m.PlacementVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -671,6 +672,9 @@ func (this *GateQuery) EqualVT(that *GateQuery) bool {
 		return false
 	}
 	if this.Run != that.Run {
+		return false
+	}
+	if this.PlacementVersion != that.PlacementVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1435,6 +1439,11 @@ func (m *GateQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlacementVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Run != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
@@ -2003,6 +2012,9 @@ func (m *GateQuery) SizeVT() (n int) {
 	}
 	if m.Run != 0 {
 		n += 9
+	}
+	if m.PlacementVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3493,6 +3505,25 @@ func (m *GateQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementVersion", wireType)
+			}
+			m.PlacementVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5570,6 +5601,25 @@ func (m *GateQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementVersion", wireType)
+			}
+			m.PlacementVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -205,10 +205,12 @@ func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), respond)
-	w.queued.Add(1)
+	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
+		w.admission.open.Add(-1)
+		respond(reply)
+	})
+	w.admission.open.Add(1)
 	w.lane.Post(func() {
-		w.queued.Add(-1)
 		w.lane.Foreground()
 		w.replicas.Serve(id, r)
 	})

@@ -2,11 +2,8 @@ package host
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/liveness"
 	"github.com/ledgerline/ledgerline/internal/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -14,25 +11,14 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const (
-	reportInterval = 2 * shard.TickInterval
-
-	// A lane that falls behind refuses writes first, and lookups much later.
-	// Work from peers was admitted elsewhere, and is never refused.
-	shedWritesAfter  = 15 * time.Millisecond
-	shedLookupsAfter = 100 * time.Millisecond
-	// So few clients are never refused, however slow the lane has just been:
-	// they are not the cause, and turning them away would not help.
-	fewQueued     = 64
-	maxLogBacklog = 64 << 20
-)
+const reportInterval = 2 * shard.TickInterval
 
 // worker is a lane that runs replicas.
 type worker struct {
 	*port
-	replicas *replica.Set
-	status   atomic.Pointer[status]
-	queued   atomic.Int32 // clients' requests that wait for the lane
+	replicas  *replica.Set
+	admission admission
+	status    atomic.Pointer[status]
 }
 
 type status struct {
@@ -52,6 +38,7 @@ func newWorker(h *Host) *worker {
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
+		w.admission.tick(w.lane.MeasureDelay())
 		w.router.Tick()
 		w.replicas.Tick()
 	})
@@ -78,17 +65,4 @@ func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
 	if w.setPeer(node, peer) {
 		w.replicas.PeerDown(node)
 	}
-}
-
-// admit decides whether to take a client's request. It runs off the lane.
-func (w *worker) admit(req *wire.Request) *api.Error {
-	write, limit := req.GetWrite() != nil, shedLookupsAfter
-	if write {
-		limit = shedWritesAfter
-	}
-	late := w.queued.Load() > fewQueued && w.lane.Delay() > limit
-	if late || w.lane.Backlog() > maxBacklog/2 || write && w.host.cfg.Logs.Backlog() > maxLogBacklog {
-		return shard.Overloaded(rand.New(rand.NewPCG(uint64(w.lane.Now()), 0)), "node %d is overloaded", w.host.cfg.Node)
-	}
-	return nil
 }

@@ -47,6 +47,8 @@ type Lane struct {
 	backlog atomic.Int64
 	delay   atomic.Int64
 
+	waited time.Duration
+	posts  int
 	spare  []func()
 	timers timers
 	timerN uint64
@@ -121,8 +123,16 @@ func (l *Lane) rouse() {
 // Backlog returns how many posts have yet to run.
 func (l *Lane) Backlog() int { return int(l.backlog.Load()) }
 
-// Delay returns a moving average of how long posts wait for their turn.
+// Delay returns what MeasureDelay last did.
 func (l *Lane) Delay() time.Duration { return time.Duration(l.delay.Load()) }
+
+// MeasureDelay returns how long posts have waited for their turn, on average since it was last called.
+func (l *Lane) MeasureDelay() time.Duration {
+	delay := l.waited / time.Duration(max(l.posts, 1))
+	l.waited, l.posts = 0, 0
+	l.delay.Store(int64(delay))
+	return delay
+}
 
 // After runs f on the lane once d has passed, and never in this turn's timers.
 func (l *Lane) After(d time.Duration, f func()) {
@@ -155,9 +165,7 @@ func (l *Lane) Turn() bool {
 	l.inbox.Unlock()
 
 	worked, now := len(events) > 0, l.Now()
-	if worked {
-		l.delay.Add((int64(now-since) - l.delay.Load()) / 8)
-	}
+	l.waited, l.posts = l.waited+(now-since)*time.Duration(len(events))/2, l.posts+len(events)
 	for _, f := range events {
 		f()
 	}

@@ -4,7 +4,7 @@ The holes that modelling found in the restart rule, before it ran, are in `resta
 
 ## Found by the simulation
 
-Seeds are not given, because any change to the code changes what a seed does. Instead, most of these bugs can be put back
+Seeds are not given, because any change to the code changes what a seed does. Instead, several of these bugs can be put back
 (`internal/sim/testdata/planted`), and `./test.sh planted` shows that the simulation still finds them.
 
 | What was wrong | How it showed | The fix | What holds it |
@@ -16,9 +16,15 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | A removed replica was deleted as soon as its leader had applied the removal. If that leader was then lost, the other two still counted four voters, and could never elect another. One lost machine stopped a shard for good. | A shard had no leader, 3 in 3,000. | The leader logs one more entry, and reports the removal only when that is committed. | planted `removal-not-sealed` |
 | A shard made while one of three nodes was down got two replicas. Losing either stopped it for good. | A shard had no leader, 1 in 3,000. | The absent node is a founder too. | `TestTableMadeWithANodeDownStillHasThreeReplicas` |
 | A node deleted a replica, crashed, and started from an older saved catalog, which made the replica again, empty. With one old disk besides, a former group of voters elected a second leader. | A leader lacked commands; two leaders in a term. 2 in 4,000. | A replica is deleted only once the catalog that drops it is on disk. | planted `removed-replica-returns` |
+| A lost snapshot chunk was sent again only by a leader that already served. If its first commit needed that follower, it never did, and the lane's other snapshots starved too. | A shard stayed a replica short, 1 in 12,000. | Transfers are tended from the election on. | `TestSchedules` |
+| A leader was frozen while one of its followers was moved and the other lost. It went on leading, since the first one's node was alive, and ignored the pre-votes of the new voter, which needed its vote. | A shard stayed a replica short, 1 in 12,000. | A pre-vote that shows a later term makes its receiver enter that term. | `TestSchedules` |
+| After all restarted and the leader was lost, a learner had the longest log. It set the voters' floor, but could not campaign. | A shard had no leader, 1 in 12,000. | A learner reports no log at the gate. | `TestSchedules` |
+| A node's old disk was from before it had a replica of the catalog. The catalog's gate waited for that replica, of which only the catalog could have told the node. | The catalog stayed down with every node up, 1 in 12,000. | A node whose catalog is too old to list a replica answers "nothing" for it. | `TestSchedules` |
+| Lag was read from the monotonic clock alone, which stops while a machine is suspended. Leases already allowed for that. | P5, 1 in 12,000. | Lag too goes by whichever clock has run further. | `TestSchedules` |
 
-Six of the seven need a move or a lost machine together with a restart. None of those is in `model/restart.pml`, whose voters are
-fixed, and all had been argued to be safe.
+Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
+argued to be safe. The last five appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
+the short run in CI: only a long one holds them.
 
 ## Found by a hostile review
 

@@ -53,3 +53,12 @@ since a page may not be short and so cannot hand back a cursor.
 | A node that was starting, or full, turned calls away before reading them, with `unavailable` or `overloaded`. To a retry that means that no try was written, though the first had been. The Go client hid this, and the simulation has no front door. | P1, in 4 of the first 5 runs with kills, through the clients that keep asking one node. | The door reads a refused write, and tells a retry `outcome_unknown`. | `TestANodeThatIsStartingDoesNotDenyAnEarlierTry` |
 | The unique rebuild that was itself replaced (above). | P2: two accounts got one email, 67 ms after the catalog replaced the rebuild. Seed 202, with a change log of 2 KiB. | A script had found it minutes earlier. Reading its fix showed one more case: a rebuild that is covered, and replaced before it is ready, still granted claims while the first build might answer "not found". | `TestAUniqueRebuildThatIsReplacedJustBeforeItIsReadyGrantsNothing` |
 | A token query that was not current ended as `unavailable`, on a very busy machine. The shard gave up only 100 ms before its caller, so its reason presumably came too late. | `TestRaces`, once. | The margin is a fifth of the timeout, up to 500 ms. | `TestRaces`, "indexing is held back" |
+
+## Found on real processes, by `test/durability`
+
+| What was wrong | How it showed | The fix | What holds it |
+|---|---|---|---|
+| A witness forgot what it had heard only after a pause of 500 ms, but the others go on without it after 350. One that was frozen for about 480 ms vouched for a disk copied meanwhile (P1). | A hundred acknowledged writes were denied, in the first run. | Any pause longer than two beats is a break. | `TestAMajorityThatForgotDeniesNothing`, `TestAWitnessForgetsWhatAPauseMayHaveOutdated` |
+| An index leader counted the time without a majority as backlog. | After an outage of half a second, a nearly idle cluster answered `overloaded`: 3 runs of 10, and 0 of 10 after the fix. | Time in which the log does not move is left out. | `TestWithOneNodeGoneTheOthersCanRestart` |
+| Peers' frames counted towards the queue that justifies refusing clients, and any late change as an index's backlog. | Twenty clients got `overloaded` on two busy cores with the race detector. | Few waiting clients, or few changes, are never overload. | The whole package, on such a machine |
+| When all nodes stopped together, each waited 5 s to hand over to the others. | A test of six restarts took 38 s, and now takes 3. | A node waits only while some other voter is up and staying. | Nothing: tests do not assert speed |

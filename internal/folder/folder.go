@@ -37,7 +37,8 @@ const (
 	dataDir      = "data"
 	checksumSize = 8
 
-	remedy = "restore it, or empty it to let the node rejoin and copy its share from the others"
+	// Remedy is the advice for any damage to a folder.
+	Remedy = "restore it, or empty it to let the node rejoin and copy its share from the others"
 )
 
 // Identity says whose a folder is. Cluster and Node are 0 while it is blank.
@@ -111,7 +112,7 @@ func (f *Folder) LoadView() (*api.Delta, error) {
 	end := len(data) - checksumSize
 	if end < 0 || xxhash.Sum64(data[:end]) != binary.BigEndian.Uint64(data[end:]) ||
 		whole.UnmarshalVT(data[:end]) != nil || whole.Cluster != f.Cluster {
-		return nil, fmt.Errorf("folder %s: its copy of the catalog is corrupt; %s", f.dir, remedy)
+		return nil, fmt.Errorf("folder %s: its copy of the catalog is corrupt; %s", f.dir, Remedy)
 	}
 	return &whole, nil
 }
@@ -143,7 +144,7 @@ func (f *Folder) load(name string) error {
 	case f.Format != Format && f.Format != 0:
 		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only format %d", f.Format, Format)
 	case err != nil || f.Format == 0 || f.Store == 0 || (f.Cluster == 0) != (f.Node == 0):
-		return fmt.Errorf("%s is corrupt; %s", identityFile, remedy)
+		return fmt.Errorf("%s is corrupt; %s", identityFile, Remedy)
 	case f.Name != name:
 		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", f.Name, name)
 	case f.Blank():
@@ -151,7 +152,7 @@ func (f *Folder) load(name string) error {
 	}
 	for _, part := range []string{viewFile, logDir, dataDir} {
 		if !f.has(part) {
-			return fmt.Errorf("it has lost its %s; %s", part, remedy)
+			return fmt.Errorf("it has lost its %s; %s", part, Remedy)
 		}
 	}
 	return nil
@@ -159,7 +160,7 @@ func (f *Folder) load(name string) error {
 
 func (f *Folder) create(name string) error {
 	if f.has(logDir) || f.has(dataDir) {
-		return fmt.Errorf("it has data but no %s; %s", identityFile, remedy)
+		return fmt.Errorf("it has data but no %s; %s", identityFile, Remedy)
 	}
 	f.Identity = Identity{Format: Format, Name: name, Store: RandomID()}
 	if err := f.saveIdentity(); err != nil {

@@ -43,6 +43,7 @@ func TestACorruptDiskStopsItsNodeAndMisleadsNobody(t *testing.T) {
 				return nil
 			})
 			l.awaitExit(a, "corrupt")
+			l.awaitExit(a, "empty it to let the node rejoin")
 
 			l.wipe(a)
 			l.restart(a)
@@ -60,6 +61,27 @@ func TestATruncatedLogIsAnOldDisk(t *testing.T) {
 	l.Terminate(a)
 	l.Kill(b)
 	l.damage(a, "log/*.log", func(content []byte) []byte { return content[:len(content)/4] })
+
+	l.restart(a, c)
+	l.probe(longEnough)
+	l.restart(b)
+	l.recovers(b)
+}
+
+// A copy of a running node's folder can pair data with a log that no longer reaches back to it.
+func TestDataOlderThanTheLogIsAnOldDisk(t *testing.T) {
+	l := newLab(t, 3, largeNote, smallLog...)
+	l.load(5 * writePause)
+	l.Terminate(a)
+	data, old := filepath.Join(l.Nodes()[a].Dir, "data"), t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(data)))
+	l.restart(a)
+	l.awaitStatus(healthy)
+	l.Kill(c)
+	l.write(300)
+	l.kill(a, b)
+	must(t, os.RemoveAll(data))
+	must(t, os.CopyFS(data, os.DirFS(old)))
 
 	l.restart(a, c)
 	l.probe(longEnough)

@@ -153,7 +153,6 @@ var settings = []struct {
 	{"memtable 16 MB", func(o *pebble.Options) { o.MemTableSize = 16 << 20 }},
 	{"memtable 128 MB", func(o *pebble.Options) { o.MemTableSize = 128 << 20 }},
 	{"no compression", compression(sstable.NoCompression)},
-	{"minlz", compression(sstable.MinLZCompression)},
 	{"zstd", compression(sstable.ZstdCompression)},
 	{"blocks 16 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 16 << 10 }},
 	{"no filters", func(o *pebble.Options) { o.Levels[0].FilterPolicy = pebble.NoFilterPolicy }},
@@ -162,6 +161,7 @@ var settings = []struct {
 	{"columnar blocks", func(o *pebble.Options) { o.Experimental.EnableColumnarBlocks = func() bool { return true } }},
 	{"no tombstone compactions", func(o *pebble.Options) { o.Experimental.TombstoneDenseCompactionThreshold = -1 }},
 	{"separate values", func(o *pebble.Options) {
+		o.Experimental.EnableColumnarBlocks = func() bool { return true } // It has no effect without.
 		o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 200, MaxBlobReferenceDepth: 10, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3}
 		}

@@ -21,6 +21,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/kv"
 )
 
+// ErrCorrupt is wrapped by errors which mean that durable bytes have changed.
+var ErrCorrupt = errors.New("corrupt")
+
 // Config says where an Engine lives and what it may use.
 type Config struct {
 	FS  vfs.FS
@@ -62,7 +65,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 func (e *Engine) explain(err error) error {
 	switch {
 	case pebble.IsCorruptionError(err):
-		return fmt.Errorf("the data in %s is corrupt: %w", e.cfg.Dir, err)
+		return fmt.Errorf("the data in %s is %w: %w", e.cfg.Dir, ErrCorrupt, err)
 	case errors.Is(err, syscall.ENOSPC):
 		return fmt.Errorf("the disk that holds %s is full: %w", e.cfg.Dir, err)
 	}

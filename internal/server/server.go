@@ -36,7 +36,7 @@ import (
 )
 
 const (
-	// maxConnections is for each port. Further ones wait to be accepted.
+	// maxConnections is for each of gRPC, HTTP and frames. Further ones wait to be accepted.
 	maxConnections = 16384
 	// maxCalls bounds the unary calls and HTTP requests in progress.
 	maxCalls                = 16384
@@ -122,7 +122,7 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = s.Transport.Divert(netutil.LimitListener(grpcListener, connectionLimit()), s.TLS)
+	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit()), connectionLimit())
 	httpListener = netutil.LimitListener(httpListener, connectionLimit())
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)

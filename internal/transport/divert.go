@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // firstByteTimeout bounds how long a connection may be open without saying what it is for.
@@ -13,8 +15,11 @@ const firstByteTimeout = 10 * time.Second
 
 // Divert takes a listener's connections for frames, and returns a listener of
 // the others. With TLS settings, frames are taken only from a node's certificate.
-func (t *Transport) Divert(l net.Listener, serving *tls.Config) net.Listener {
-	d := &diverter{Listener: l, t: t, serving: serving, others: make(chan arrival)}
+//
+// It holds at most limit connections, not counting those that it has passed on.
+// One that nobody accepts in time is closed, so that clients cannot keep nodes out.
+func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int) net.Listener {
+	d := &diverter{Listener: l, t: t, serving: serving, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
 	d.open, d.close = context.WithCancel(t.ctx)
 	t.spawn(d.acceptAll)
 	return d
@@ -25,6 +30,7 @@ type diverter struct {
 	t       *Transport
 	serving *tls.Config
 	others  chan arrival
+	held    *semaphore.Weighted
 	open    context.Context
 	close   context.CancelFunc
 }
@@ -52,11 +58,12 @@ func (d *diverter) Close() error {
 
 func (d *diverter) acceptAll() {
 	context.AfterFunc(d.open, func() { _ = d.Listener.Close() })
-	for d.open.Err() == nil {
+	for d.held.Acquire(d.open, 1) == nil {
 		conn, err := d.Listener.Accept()
 		if err != nil {
 			// Whoever accepts from us decides whether to back off or to give up.
 			d.pass(arrival{err: err})
+			d.held.Release(1)
 		} else if !d.t.spawn(func() { d.sort(conn) }) {
 			_ = conn.Close()
 		}
@@ -64,6 +71,7 @@ func (d *diverter) acceptAll() {
 }
 
 func (d *diverter) sort(conn net.Conn) {
+	defer d.held.Release(1)
 	defer context.AfterFunc(d.t.ctx, func() { _ = conn.Close() })()
 	first := make([]byte, 1)
 	_ = conn.SetDeadline(time.Now().Add(firstByteTimeout))
@@ -80,9 +88,10 @@ func (d *diverter) pass(a arrival) bool {
 	select {
 	case d.others <- a:
 		return true
+	case <-time.After(firstByteTimeout):
 	case <-d.open.Done():
-		return false
 	}
+	return false
 }
 
 // rewoundConn gives back what was read from a connection too early.

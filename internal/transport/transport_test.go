@@ -19,7 +19,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const cluster = 77
+const (
+	cluster         = 77
+	connectionLimit = 8
+)
 
 // end is a transport with a host that only takes notes. Its frames are numbers.
 type end struct {
@@ -80,7 +83,7 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 	if cluster != 0 {
 		e.Attach(e)
 	}
-	e.Divert(l, nil)
+	e.Divert(l, nil, connectionLimit)
 	e.stop = e.Close
 	t.Cleanup(e.stop)
 	return e
@@ -172,6 +175,21 @@ func TestAnotherStoreCannotSpeakUnderANodesID(t *testing.T) {
 	}
 }
 
+// Nobody accepts the port's other connections here, as when it has all the clients that it takes.
+func TestWaitingClientsDoNotKeepANodeOut(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t, &Dialer{})
+	for range connectionLimit {
+		conn, err := net.Dial("tcp", b.node.Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		_, _ = io.WriteString(conn, "PRI")
+	}
+	a.reach(t, b, 1)
+}
+
 func TestTheQueueIsBounded(t *testing.T) {
 	p := newProxy(t)
 	a, b := pair(t, &Dialer{Proxy: p.address})
@@ -189,6 +207,7 @@ func TestTheQueueIsBounded(t *testing.T) {
 // A connection falls silent without breaking. It is replaced, and what it still
 // held is not delivered once the new one has been used.
 func TestASilentConnectionIsReplacedAndNeverOvertakes(t *testing.T) {
+	t.Parallel()
 	p := newProxy(t)
 	a, b := pair(t, &Dialer{Proxy: p.address})
 	a.reach(t, b, 0)

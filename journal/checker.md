@@ -20,7 +20,10 @@ every row that its value had ever had.
 
 **Where the tests themselves were wrong.**
 - The load never asked for a value's oldest rows without a bound, so it missed a bug in the ascending heads that a unit test found. It does now.
-- Scans had a share of their own in the rule that enough must succeed, and a 25 s run failed on 0 of 1. They now count among
-  the reads, and the audit must still complete one for each table.
+- Scans had a share of their own in the rule that enough must succeed, and a 25 s run failed on 0 of 1. The share now applies from
+  ten scans on, and the audit must still complete one for each table.
 - With the race detector and less than two cores, 300 shards never became ready, and lag passed 2 s with no fault in force.
-  The fault tests now run their nodes without it, with the same seeds, rates and assertions.
+  The races now run their nodes without it, and so do the short chaos runs on fewer than eight cores, with the same seeds,
+  rates and assertions.
+- With the restart gate taken out, a minute of drawn faults passed. An old disk does harm only if the one other replica that
+  knows better is away, which hardly happens by chance. The fault `forgetful-majority` now arranges it.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -16,9 +17,13 @@ import (
 
 // smallChaos fits two cores.
 func smallChaos(t *testing.T, seed uint64) chaos.Config {
+	binary := localtest.PlainBinary
+	if runtime.NumCPU() >= 8 {
+		binary = localtest.Binary // There is room for the race detector too.
+	}
 	return chaos.Config{
 		Workload: workload.Config{Seed: seed, Shards: 12, Clients: 32, Rate: 100},
-		Nodes:    4, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Failpoints: true, Out: t.Output(),
+		Nodes:    4, Dir: t.TempDir(), Binary: binary(t), Failpoints: true, Out: t.Output(),
 	}
 }
 

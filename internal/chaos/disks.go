@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // fullDiskSlack lets a node whose disk is full still say so in its log.
@@ -35,27 +36,59 @@ func (n *nemesis) oldDisk() (string, func()) {
 		i = copied[n.aim.IntN(len(copied))]
 	}
 	n.damaged = time.Now()
-	dir, old := n.Cluster.Nodes()[i].Dir, filepath.Join(n.cfg.Dir, "cluster", name(i)+".old")
-	restore := func() {
-		n.Kill(i)
-		n.complain(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(old))))
-	}
 	if n.copied[i] {
 		delete(n.copied, i)
-		restore()
+		n.restoreDisk(i)
 		return "killed " + name(i) + " and gave it its disk of an earlier round", n.reviveDamaged(i)
 	}
+	n.hold += time.Second
+	return n.copyDisk(i) + ", to be restored at the end", func() {
+		n.restoreDisk(i)
+		n.reviveDamaged(i)()
+	}
+}
+
+// forgetfulMajority leaves a shard with two replicas that both lack its last
+// writes: one was down for them, and the other has an old disk.
+func (n *nemesis) forgetfulMajority() (string, func()) {
+	shard, nodes := n.shard(api.Shard_BASE)
+	if !n.damaged.IsZero() || len(nodes) != 3 {
+		return "", nil
+	}
+	n.damaged = time.Now()
+	n.aim.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	old, knows, missed := nodes[0], nodes[1], nodes[2]
+	copied := n.copyDisk(old)
+	time.Sleep(time.Second) // For it to pass the restart gate.
+	n.Kill(missed)
+	time.Sleep(2 * time.Second)
+	n.Kill(old, knows)
+	n.restoreDisk(old)
+	n.Revive(old, missed)
+	n.hold += time.Second
+	return fmt.Sprintf("%s, and restored it after 2 s without %s; killed %s, which alone has all of shard %d", copied, name(missed), name(knows), shard),
+		n.reviveDamaged(knows)
+}
+
+func (n *nemesis) oldCopy(i int) string { return n.Cluster.Nodes()[i].Dir + ".old" }
+
+func (n *nemesis) copyDisk(i int) (did string) {
 	how := [...]string{"frozen", "stopped", "killed"}[n.aim.IntN(3)]
 	map[string]func(int){"frozen": n.Cluster.Freeze, "stopped": n.Cluster.Terminate, "killed": n.Cluster.Kill}[how](i)
 	time.Sleep(50 * time.Millisecond) // A system call that is under way outlasts the signal.
-	n.complain(errors.Join(os.RemoveAll(old), os.CopyFS(old, os.DirFS(dir))))
+	n.complain(replaceDir(n.oldCopy(i), n.Cluster.Nodes()[i].Dir))
 	n.Revive(i)
 	n.copied[i] = true
-	n.hold += time.Second
-	return fmt.Sprintf("copied the disk of %s while it was %s, to be restored at the end", name(i), how), func() {
-		restore()
-		n.reviveDamaged(i)()
-	}
+	return fmt.Sprintf("copied the disk of %s while it was %s", name(i), how)
+}
+
+func (n *nemesis) restoreDisk(i int) {
+	n.Kill(i)
+	n.complain(replaceDir(n.Cluster.Nodes()[i].Dir, n.oldCopy(i)))
+}
+
+func replaceDir(dir, with string) error {
+	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(with)))
 }
 
 func (n *nemesis) reviveDamaged(i int) func() {

@@ -26,6 +26,7 @@ var faults = []fault{
 	{"delay", 2, (*nemesis).delay},
 	{"empty-disk", 2, (*nemesis).emptyDisk},
 	{"old-disk", 3, (*nemesis).oldDisk},
+	{"forgetful-majority", 3, (*nemesis).forgetfulMajority},
 	{"full-disk", 1, (*nemesis).fullDisk},
 	{"drain", 1, (*nemesis).drain},
 	{"add-node", 1, (*nemesis).addNode},

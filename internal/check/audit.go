@@ -100,7 +100,9 @@ func (c *checker) checkProgress() {
 		return
 	}
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
-		if t := c.Calls[kind]; kind != "new index" && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
+		// Scans are rare, and a share of so few says nothing. The audit demands one.
+		const enoughScans = 10
+		if t := c.Calls[kind]; kind != "new index" && (kind != "scan" || t.Sent >= enoughScans) && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
 			c.lack(Progress, "only %d of %d calls of the kind %q were answered", t.Answered, t.Sent, kind)
 		}
 	}
@@ -115,8 +117,6 @@ func (c *checker) checkProgress() {
 func (c *checker) count(op *history.Op) {
 	kind := string(op.Kind)
 	switch x := c.index(op.Table, op.Index); {
-	case op.Kind == history.KindScan:
-		kind = "get" // Scans are too few to have a share of their own. The audit demands one.
 	case x == nil:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.

@@ -49,6 +49,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			cfg.Lanes = cmp.Or(cfg.Lanes, cores)
 			// With a single thread, a compaction would hold up every request for a time slice.
 			runtime.GOMAXPROCS(max(cores, 2))
+			if os.Getenv("X_HUGE") != "" {
+				budget.PreferHugePages(cfg.MemoryBytes)
+			}
 			budget.PaceCollector(cfg.MemoryBytes)
 			return node.Run(cmd.Context(), cfg)
 		},

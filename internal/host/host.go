@@ -69,6 +69,7 @@ type Config struct {
 type Host struct {
 	cfg      Config
 	view     atomic.Pointer[topology.View]
+	loop     *lane.Loop
 	keeper   *keeper
 	workers  []*worker
 	ports    []*port // the keeper's, then the workers'
@@ -92,6 +93,7 @@ func New(cfg Config) *Host {
 	h.cfg = cfg
 	h.view.Store(cfg.View)
 
+	h.loop = lane.NewLoop(cfg.Clock)
 	h.keeper = newKeeper(h)
 	for range max(cfg.Lanes, 1) {
 		h.workers = append(h.workers, newWorker(h))
@@ -121,12 +123,10 @@ func (h *Host) recover() {
 }
 
 // Run works until the context ends or the log fails.
-func (h *Host) Run(ctx context.Context) error {
+func (h *Host) Run(ctx context.Context, links lane.Links) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var lanes sync.WaitGroup
-	for _, p := range h.ports {
-		lanes.Go(func() { p.lane.Run(ctx) })
-	}
+	lanes.Go(func() { h.loop.Run(ctx, links) })
 	err := h.cfg.Logs.Run(ctx)
 	cancel()
 	lanes.Wait()
@@ -146,16 +146,7 @@ func (h *Host) close() {
 
 // Step gives each lane one turn. It reports whether any had work, and when the
 // next timer is due. The caller syncs the logs.
-func (h *Host) Step() (worked bool, next time.Duration) {
-	for _, p := range h.ports {
-		worked = p.lane.Turn() || worked
-	}
-	next = h.keeper.lane.NextTimer()
-	for _, w := range h.workers {
-		next = min(next, w.lane.NextTimer())
-	}
-	return worked, next
-}
+func (h *Host) Step() (worked bool, next time.Duration) { return h.loop.Step() }
 
 // Receive takes a frame from a peer, and keeps it.
 func (h *Host) Receive(from uint32, data []byte) error {
@@ -163,14 +154,12 @@ func (h *Host) Receive(from uint32, data []byte) error {
 	if err := frame.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("frame from node %d: %w", from, err)
 	}
-	h.distribute(from, frame.Envelopes, (*lane.Lane).Do)
+	h.distribute(from, frame.Envelopes)
 	return nil
 }
 
-// distribute gives envelopes to their lanes, one post for each lane. The last lane gets it through handLast.
-func (h *Host) distribute(from uint32, envelopes []*wire.Envelope, handLast func(*lane.Lane, func())) {
-	var last *port
-	var work func()
+// distribute posts envelopes to their lanes, one post for each lane.
+func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 	for _, p := range h.ports {
 		mine := func(e *wire.Envelope) bool { return h.portOf(e.ToShard) == p }
 		if !slices.ContainsFunc(envelopes, mine) {
@@ -180,19 +169,13 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope, handLast func
 			h.dropped.Add(1)
 			continue
 		}
-		if last != nil {
-			last.lane.Post(work)
-		}
-		last, work = p, func() {
+		p.lane.Post(func() {
 			for _, e := range envelopes {
 				if mine(e) {
 					p.receive(from, e)
 				}
 			}
-		}
-	}
-	if last != nil {
-		handLast(last.lane, work)
+		})
 	}
 }
 

@@ -50,7 +50,7 @@ type outbox struct {
 
 func newPort(h *Host, flush func(paced bool) (more bool)) *port {
 	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, outboxes: map[uint32]*outbox{}}
-	p.lane = lane.New(h.cfg.Clock, h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, func() {
+	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, func() {
 		due := p.pace.due(p.lane.Now())
 		more := flush(due)
 		if worked := p.flush(due); due && worked {
@@ -124,7 +124,7 @@ func (p *port) flush(all bool) (paced bool) {
 		return true
 	})
 	if len(p.local) > 0 {
-		p.host.distribute(p.host.cfg.Node, p.local, (*lane.Lane).Post)
+		p.host.distribute(p.host.cfg.Node, p.local)
 		p.local = nil
 	}
 	return paced

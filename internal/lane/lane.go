@@ -10,9 +10,7 @@ package lane
 
 import (
 	"container/heap"
-	"context"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,12 +36,12 @@ type Lane struct {
 		events []func()
 		since  time.Duration // when the oldest was posted
 	}
-	// turning is held by whichever goroutine takes a turn.
-	turning sync.Mutex
-	alarm   *time.Timer // nil unless Run is under way
-	alarmAt time.Duration
+	loop *Loop
+	// away is set while the lane's own goroutine has it, and not the loop.
+	away    atomic.Bool
+	handOff chan struct{}
+	cost    time.Duration // of a turn, lately
 
-	wake    chan struct{}
 	backlog atomic.Int64
 	delay   atomic.Int64
 
@@ -55,10 +53,12 @@ type Lane struct {
 	pacer
 }
 
-// New makes a lane. Offload must run work without holding up its caller's turn
-// for long, and flush ends every turn.
-func New(clock Clock, seed uint64, offload func(work func()), flush func()) *Lane {
-	return &Lane{Clock: clock, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, flush: flush, wake: make(chan struct{}, 1)}
+// NewLane adds a lane. Offload must run work without holding up its caller's
+// turn for long, and flush ends every turn.
+func (p *Loop) NewLane(seed uint64, offload func(work func()), flush func()) *Lane {
+	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, flush: flush}
+	p.lanes = append(p.lanes, l)
+	return l
 }
 
 // Rand returns the lane's seeded randomness.
@@ -72,51 +72,16 @@ func (l *Lane) Jitter(d time.Duration) time.Duration {
 // Post runs f on the lane. It never blocks or refuses: those who post for
 // others bound the queue by looking at Backlog first.
 func (l *Lane) Post(f func()) {
-	if l.enqueue(f) {
-		l.rouse()
-	}
-}
-
-// Do is Post, but if the lane is idle the caller takes the turn itself. Waking
-// another thread costs more than most turns do.
-func (l *Lane) Do(f func()) {
-	if !Inline {
-		l.Post(f)
-		return
-	}
-	if !l.enqueue(f) {
-		return
-	}
-	if !l.turning.TryLock() {
-		l.rouse()
-		return
-	}
-	defer l.turning.Unlock()
-	if l.alarm != nil {
-		l.turnInRealTime()
-	} else {
-		l.rouse()
-	}
-}
-
-var Inline = os.Getenv("X_INLINE") != ""
-
-// enqueue reports whether f is first in the inbox. Whoever posts that sees to a turn.
-func (l *Lane) enqueue(f func()) bool {
-	l.backlog.Add(1)
 	l.inbox.Lock()
-	defer l.inbox.Unlock()
-	if len(l.inbox.events) == 0 {
+	first := len(l.inbox.events) == 0
+	if first {
 		l.inbox.since = l.Now()
 	}
 	l.inbox.events = append(l.inbox.events, f)
-	return len(l.inbox.events) == 1
-}
-
-func (l *Lane) rouse() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
+	l.backlog.Add(1)
+	l.inbox.Unlock()
+	if first {
+		l.loop.rouse()
 	}
 }
 
@@ -180,46 +145,6 @@ func (l *Lane) Turn() bool {
 		l.flush()
 	}
 	return worked
-}
-
-// NextTimer returns when the lane next has something to do unasked.
-func (l *Lane) NextTimer() time.Duration {
-	if len(l.timers) == 0 {
-		return l.Now() + time.Hour
-	}
-	return l.timers[0].at
-}
-
-// Run takes turns in real time until the context ends.
-func (l *Lane) Run(ctx context.Context) {
-	defer context.AfterFunc(ctx, l.rouse)()
-	alarm := time.NewTimer(0)
-	defer alarm.Stop()
-	l.turning.Lock()
-	defer l.turning.Unlock()
-	for l.alarm = alarm; ctx.Err() == nil; {
-		l.turnInRealTime()
-		l.turning.Unlock()
-		rang := false
-		select {
-		case <-l.wake:
-		case <-alarm.C:
-			rang = true
-		}
-		l.turning.Lock()
-		if rang {
-			l.alarmAt = 0
-		}
-	}
-	l.alarm = nil
-}
-
-func (l *Lane) turnInRealTime() {
-	l.Turn()
-	if next := l.NextTimer(); next != l.alarmAt {
-		l.alarmAt = next
-		l.alarm.Reset(next - l.Now())
-	}
 }
 
 type timer struct {

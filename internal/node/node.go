@@ -105,7 +105,7 @@ func (n *node) run(ctx context.Context) error {
 
 	n.ownAddress = grpcPort.Addr().String()
 	n.dialer = &transport.Dialer{Proxy: n.PeerProxy, TLS: dialling}
-	n.transport = transport.New(&wire.Identity{
+	n.transport, err = transport.New(&wire.Identity{
 		Cluster:  n.folder.Cluster,
 		Run:      folder.RandomID(),
 		Founders: slices.Sorted(slices.Values(n.Peers)),
@@ -114,6 +114,9 @@ func (n *node) run(ctx context.Context) error {
 			Address: grpcPort.advertised, HttpAddress: httpPort.advertised,
 		},
 	}, n.dialer, n.Log)
+	if err != nil {
+		return err
+	}
 	defer n.transport.Close()
 	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, TLS: serving, Log: n.Log})
 	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))

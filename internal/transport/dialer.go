@@ -58,15 +58,15 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 }
 
 // openLink makes a connection for frames, which is closed when the context ends.
-func (d *Dialer) openLink(ctx context.Context, address string) (link, *socket, error) {
+func (d *Dialer) openLink(ctx context.Context, address string) (*link, *socket, error) {
 	conn, err := d.Dial(ctx, address)
 	if err != nil {
-		return link{}, nil, err
+		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	s, err := newSocket(conn)
 	if err != nil {
-		return link{}, nil, err
+		return nil, nil, err
 	}
 	// This and the greetings fit in any new socket, so they need no flush.
 	_, _ = s.Write([]byte{linkMagic})

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/poller"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 var errSuperseded = errors.New("a newer connection has taken over")
 
 // serve runs one incoming connection until it ends.
-func (t *Transport) serve(conn net.Conn, serving *tls.Config) error {
+func (t *Transport) serve(socket *poller.Conn, serving *tls.Config) error {
+	var conn net.Conn = socket
 	if serving != nil {
 		secured := tls.Server(conn, serving)
 		if err := secured.Handshake(); err != nil {
@@ -44,23 +46,27 @@ func (t *Transport) serve(conn net.Conn, serving *tls.Config) error {
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	return t.peer(hello.From.Node.Id).receiveFrames(l, number)
+	return t.poller.Serve(t.ctx, socket, t.peer(hello.From.Node.Id).receiver(l, number))
 }
 
-func (p *peer) receiveFrames(l link, connection uint64) error {
-	for acked, frames := time.Now(), 1; ; frames++ {
-		frame, err := l.receive(maxFrameBytes)
-		if err != nil {
-			return err
-		}
-		if frames >= ackFrames && time.Since(acked) >= ackInterval {
-			acked, frames = time.Now(), 0
-			if err := l.send(nil); err != nil {
+// receiver returns a function that delivers frames until reading fails. It can then be called again.
+func (p *peer) receiver(l *link, connection uint64) func() error {
+	acked, frames := time.Now(), 0
+	return func() error {
+		for {
+			frame, err := l.receive(maxFrameBytes)
+			if err != nil {
 				return err
 			}
-		}
-		if err := p.deliver(connection, frame); err != nil {
-			return err
+			if frames++; frames >= ackFrames && time.Since(acked) >= ackInterval {
+				acked, frames = time.Now(), 0
+				if err := l.send(nil); err != nil {
+					return err
+				}
+			}
+			if err := p.deliver(connection, frame); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -27,10 +27,13 @@ const (
 type link struct {
 	conn   net.Conn
 	reader *bufio.Reader
+	// The message that is coming in, and how much of it has.
+	message []byte
+	read    int
 }
 
-func newLink(conn net.Conn, bufferBytes int) link {
-	return link{conn, bufio.NewReaderSize(conn, bufferBytes)}
+func newLink(conn net.Conn, bufferBytes int) *link {
+	return &link{conn: conn, reader: bufio.NewReaderSize(conn, bufferBytes)}
 }
 
 // putMessage fills a piece that is lengthBytes longer than the message.
@@ -39,27 +42,34 @@ func putMessage(piece, message []byte) {
 	copy(piece[lengthBytes:], message)
 }
 
-func (l link) send(message []byte) error {
+func (l *link) send(message []byte) error {
 	piece := make([]byte, lengthBytes+len(message))
 	putMessage(piece, message)
 	_, err := l.conn.Write(piece)
 	return err
 }
 
-// receive returns a message in memory of its own.
-func (l link) receive(maxBytes uint32) ([]byte, error) {
-	header, err := l.reader.Peek(lengthBytes)
-	if err != nil {
+// receive returns a message in memory of its own. After an error it goes on where it was.
+func (l *link) receive(maxBytes uint32) ([]byte, error) {
+	if l.message == nil {
+		header, err := l.reader.Peek(lengthBytes)
+		if err != nil {
+			return nil, err
+		}
+		size := binary.BigEndian.Uint32(header)
+		if size > maxBytes {
+			return nil, fmt.Errorf("a message of %d bytes is too long", size)
+		}
+		_, _ = l.reader.Discard(lengthBytes) // They are in the buffer.
+		l.message, l.read = make([]byte, size), 0
+	}
+	n, err := io.ReadFull(l.reader, l.message[l.read:])
+	if l.read += n; err != nil {
 		return nil, err
 	}
-	size := binary.BigEndian.Uint32(header)
-	if size > maxBytes {
-		return nil, fmt.Errorf("a message of %d bytes is too long", size)
-	}
-	_, _ = l.reader.Discard(lengthBytes) // They are in the buffer.
-	message := make([]byte, size)
-	_, err = io.ReadFull(l.reader, message)
-	return message, err
+	message := l.message
+	l.message = nil
+	return message, nil
 }
 
 // greeting is a Hello or a Welcome.
@@ -68,7 +78,7 @@ type greeting interface {
 	UnmarshalVT([]byte) error
 }
 
-func (l link) sendGreeting(g greeting) error {
+func (l *link) sendGreeting(g greeting) error {
 	message, err := g.MarshalVT()
 	if err != nil {
 		return err
@@ -76,7 +86,7 @@ func (l link) sendGreeting(g greeting) error {
 	return l.send(message)
 }
 
-func (l link) receiveGreeting(g greeting) error {
+func (l *link) receiveGreeting(g greeting) error {
 	message, err := l.receive(maxGreetingBytes)
 	if err != nil {
 		return err

@@ -120,7 +120,7 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 }
 
 // greet makes sure that the store at the other end is the one that was meant.
-func (p *peer) greet(l link, node *api.Node) error {
+func (p *peer) greet(l *link, node *api.Node) error {
 	self := p.t.Identity()
 	if err := l.sendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
 		return err

@@ -16,7 +16,8 @@ type peer struct {
 	t  *Transport
 	id uint32
 
-	outbox *rpc.Outbox
+	outbox    *rpc.Outbox
+	unflushed atomic.Bool
 	// writer is nil while there is no connection.
 	writer atomic.Pointer[writer]
 	// sending is set while a goroutine runs the outgoing connection.
@@ -48,6 +49,15 @@ func (p *peer) send(frame []byte) {
 		return
 	}
 	p.outbox.PutQuietly(lengthBytes+len(frame), func(piece []byte) { putMessage(piece, frame) })
+	if p.unflushed.CompareAndSwap(false, true) {
+		p.t.unflushed.Lock()
+		p.t.unflushed.peers = append(p.t.unflushed.peers, p)
+		p.t.unflushed.Unlock()
+	}
+}
+
+func (p *peer) flush() {
+	p.unflushed.Store(false)
 	if w := p.writer.Load(); w != nil && w.tryWrite() {
 		return
 	}

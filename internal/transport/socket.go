@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/ledgerline/ledgerline/internal/poller"
 )
 
 // socket is a connection whose Write never blocks, so that a lane may call it,
@@ -21,10 +23,10 @@ type socket struct {
 
 func newSocket(conn net.Conn) (*socket, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
-	s := &socket{Conn: readQuietly(conn), raw: raw}
+	s := &socket{Conn: conn, raw: raw}
 	s.tryWrite = func(fd uintptr) bool {
 		// After any error all is kept, and flush meets that error again.
-		s.unsent = s.unsent[writeSome(fd, s.unsent):]
+		s.unsent = s.unsent[poller.WriteSome(fd, s.unsent):]
 		return true
 	}
 	return s, err

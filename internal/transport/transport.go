@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/poller"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -27,7 +28,7 @@ import (
 // Host is what a transport needs of the replica host.
 type Host interface {
 	View() *topology.View
-	// Receive keeps the frame. It may block.
+	// Receive keeps the frame. It must not block.
 	Receive(from uint32, frame []byte) error
 	Disconnected(node uint32)
 	Replaced(node uint32)
@@ -42,8 +43,13 @@ type Transport struct {
 	host  Host
 	ready chan struct{}
 	// accepted numbers the incoming connections.
-	accepted atomic.Uint64
-	peers    sync.Map // node id to *peer
+	accepted  atomic.Uint64
+	peers     sync.Map // node id to *peer
+	poller    *poller.Poller
+	unflushed struct {
+		sync.Mutex
+		peers []*peer
+	}
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -53,11 +59,15 @@ type Transport struct {
 
 // New returns a transport that tells callers who it is, but takes no frames
 // until it has a host.
-func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) *Transport {
-	t := &Transport{dialer: dialer, log: log, ready: make(chan struct{})}
+func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, error) {
+	sockets, err := poller.New()
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{poller: sockets, dialer: dialer, log: log, ready: make(chan struct{})}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.self.Store(self)
-	return t
+	return t, nil
 }
 
 // Identity returns who this node is.
@@ -78,10 +88,28 @@ func (t *Transport) Close() {
 	t.cancel()
 	t.mu.Unlock()
 	t.workers.Wait()
+	t.poller.Close()
 }
 
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
 func (t *Transport) Send(to uint32, frame []byte) { t.peer(to).send(frame) }
+
+// Flush sends what is queued, and never blocks.
+func (t *Transport) Flush() {
+	t.unflushed.Lock()
+	peers := t.unflushed.peers
+	t.unflushed.peers = nil
+	t.unflushed.Unlock()
+	for _, p := range peers {
+		p.flush()
+	}
+}
+
+// Poll gives the host the frames that have arrived, and never blocks.
+func (t *Transport) Poll() { t.poller.Poll() }
+
+// Readable returns a channel that is signalled once Poll has something to do.
+func (t *Transport) Readable() <-chan struct{} { return t.poller.Readable() }
 
 // Learn notes where a node of this cluster has said that it is, for the catalog
 // may not know of it yet, or may list where it used to be.

@@ -16,7 +16,7 @@ const maxEagerBytes = 64 << 10
 // if it can without waiting, and so spares the frame a goroutine's wake-up.
 // Otherwise it wakes the peer's sender, which alone may wait for the socket.
 type writer struct {
-	link   link
+	link   *link
 	socket *socket
 	outbox *rpc.Outbox
 	watch  *watchdog

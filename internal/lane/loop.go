@@ -1,0 +1,182 @@
+package lane
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+)
+
+// The loop runs a node's lanes in real time. Its goal is few wake-ups: on a
+// virtual machine, waking a thread costs more than a turn does. So it works in
+// cycles. It reads all links, gives each lane that has work a turn, and writes
+// one frame to each peer.
+//
+//   - A quiet node sleeps until something comes, and handles that at once.
+//   - A busy node naps between cycles and is woken by nothing, so its cost in
+//     wake-ups and frames stops growing with its load.
+//   - Short turns are taken by the loop itself. A lane whose turns have grown
+//     long gets them on its own goroutine, so that cores are used when needed.
+//
+// Waking a goroutine for each frame was simpler: see journal/wake-ups.md.
+
+func knob(name string, d time.Duration) time.Duration {
+	if v, err := time.ParseDuration(os.Getenv(name)); err == nil {
+		return v
+	}
+	return d
+}
+
+var (
+	cycle = knob("X_CYCLE", 200*time.Microsecond)
+	// The loop takes turns itself for about this long in one cycle.
+	ownTurns    = knob("X_OWN", 300*time.Microsecond)
+	helperFlush = os.Getenv("X_HFLUSH") != ""
+)
+
+const (
+	// A node is busy once so many cycles have come at over half of the full pace.
+	burstCycles = 16
+	// A busy node that finds nothing to do so many times in a row goes to sleep.
+	emptyCycles = 3
+)
+
+// Links are a node's connections to its peers. Only the loop calls these.
+type Links interface {
+	// Poll posts whatever has arrived, without waiting.
+	Poll()
+	// Flush sends what the lanes have queued, without waiting.
+	Flush()
+	// Readable returns a channel that is signalled once Poll has something to do.
+	Readable() <-chan struct{}
+}
+
+// Loop drives lanes. The zero Loop is not usable.
+type Loop struct {
+	clock Clock
+	lanes []*Lane
+	wake  chan struct{}
+}
+
+// NewLoop makes a loop with no lanes.
+func NewLoop(clock Clock) *Loop { return &Loop{clock: clock, wake: make(chan struct{}, 1)} }
+
+func (p *Loop) rouse() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Step gives each lane one turn, for a simulation. It reports whether any had
+// work, and when the next timer is due.
+func (p *Loop) Step() (worked bool, next time.Duration) {
+	for _, l := range p.lanes {
+		worked = l.Turn() || worked
+	}
+	return worked, p.nextTimer()
+}
+
+func (p *Loop) nextTimer() time.Duration {
+	next := p.clock.Now() + time.Hour
+	for _, l := range p.lanes {
+		if !l.away.Load() && len(l.timers) > 0 {
+			next = min(next, l.timers[0].at)
+		}
+	}
+	return next
+}
+
+// Run returns once the context has ended, and no lane is in a turn.
+func (p *Loop) Run(ctx context.Context, links Links) {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for _, l := range p.lanes {
+		l.handOff = make(chan struct{}, 1)
+		defer close(l.handOff)
+		helpers.Go(func() {
+			for range l.handOff {
+				l.timedTurn()
+				for l.due(l.Now()) && ctx.Err() == nil {
+					if helperFlush {
+						links.Flush()
+					}
+					p.rouse()
+					l.timedTurn()
+				}
+				if helperFlush {
+					links.Flush()
+				}
+				l.away.Store(false)
+				p.rouse()
+			}
+		})
+	}
+	defer context.AfterFunc(ctx, p.rouse)()
+	alarm := time.NewTimer(time.Hour)
+	defer alarm.Stop()
+
+	if os.Getenv("X_SLICE") != "" {
+		hurry()
+	}
+	var pacedUntil time.Duration
+	for empty := 0; ctx.Err() == nil; empty++ {
+		start := p.clock.Now()
+		links.Poll()
+		select {
+		case <-p.wake: // This cycle sees to it.
+		default:
+		}
+		if p.turnLanes() {
+			empty = 0
+			pacedUntil = min(max(pacedUntil, start-burstCycles*2*cycle)+2*cycle, start+burstCycles*cycle)
+		}
+		links.Flush()
+
+		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles {
+			if left := start + cycle - now; left > 0 {
+				nap(left)
+			}
+		} else if next := p.nextTimer(); next > now && ctx.Err() == nil {
+			alarm.Reset(next - now)
+			select {
+			case <-p.wake:
+			case <-links.Readable():
+			case <-alarm.C:
+			}
+		}
+	}
+}
+
+// turnLanes reports whether any lane has work.
+func (p *Loop) turnLanes() (busy bool) {
+	var own [8]*Lane
+	mine, left, now := own[:0], ownTurns, p.clock.Now()
+	for _, l := range p.lanes {
+		switch {
+		case l.away.Load():
+		case !l.due(now):
+			continue
+		case l.cost <= left:
+			mine, left = append(mine, l), left-l.cost
+		default:
+			l.away.Store(true)
+			l.handOff <- struct{}{}
+		}
+		busy = true
+	}
+	for _, l := range mine {
+		l.timedTurn()
+	}
+	return busy
+}
+
+func (l *Lane) due(now time.Duration) bool {
+	return l.backlog.Load() > 0 || len(l.timers) > 0 && l.timers[0].at <= now
+}
+
+func (l *Lane) timedTurn() {
+	start := l.Now()
+	l.Turn()
+	l.cost += (l.Now() - start - l.cost) / 16
+}

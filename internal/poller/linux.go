@@ -1,0 +1,212 @@
+//go:build linux
+
+package poller
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// One socket is read at most so often in one poll, so that it cannot hold up the rest.
+const readsPerPoll = 64
+
+// Poller watches sockets.
+//
+// They are in one epoll set, which the runtime knows nothing of. That set is in
+// a second one, which the runtime does watch, but is armed there only by Readable.
+type Poller struct {
+	sockets  int
+	outerFD  int
+	outer    *os.File
+	readable chan struct{}
+	watcher  sync.WaitGroup
+
+	mu     sync.Mutex // held while polling, so no socket is closed under a read
+	conns  map[int32]*Conn
+	events [128]unix.EpollEvent
+}
+
+// Conn is an ordinary connection until it is served.
+type Conn struct {
+	net.Conn
+	fd    int // -1 until served
+	reads int // left in this poll
+	read  func() error
+	ended chan error
+}
+
+// New makes a poller.
+func New() (_ *Poller, err error) {
+	p := &Poller{conns: map[int32]*Conn{}, readable: make(chan struct{}, 1)}
+	if p.sockets, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	if p.outerFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), unix.Close(p.sockets))
+	}
+	err = errors.Join(unix.SetNonblock(p.outerFD, true), unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{}))
+	p.outer = os.NewFile(uintptr(p.outerFD), "epoll")
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	p.watcher.Go(p.watch)
+	return p, nil
+}
+
+// Close must follow the last Poll, Readable and Serve.
+func (p *Poller) Close() {
+	_ = p.outer.Close()
+	p.watcher.Wait()
+	_ = unix.Close(p.sockets)
+}
+
+func (p *Poller) watch() {
+	raw, _ := p.outer.SyscallConn() // It fails only for a nil file.
+	var event [1]unix.EpollEvent
+	_ = raw.Read(func(fd uintptr) bool {
+		if ready(fd, event[:]) > 0 {
+			select {
+			case p.readable <- struct{}{}:
+			default:
+			}
+		}
+		return false // Go on until the file is closed.
+	})
+}
+
+// Readable returns a channel that is signalled once Poll has something to do.
+func (p *Poller) Readable() <-chan struct{} {
+	_ = unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+	return p.readable
+}
+
+// Poll reads the sockets that have something, and never waits.
+func (p *Poller) Poll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, event := range p.events[:ready(uintptr(p.sockets), p.events[:])] {
+		c := p.conns[event.Fd]
+		c.reads = readsPerPoll
+		if err := c.read(); !errors.Is(err, ErrDrained) {
+			p.remove(c)
+			c.ended <- err
+		}
+	}
+}
+
+// Wrap prepares a connection for Serve.
+func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn, fd: -1} }
+
+// Serve has Poll call read whenever c has something. Read must go on until it
+// gets an error, and return that. Serve returns the first that is not ErrDrained.
+func (p *Poller) Serve(ctx context.Context, c *Conn, read func() error) error {
+	if err := p.add(c, read); err != nil {
+		return err
+	}
+	select {
+	case err := <-c.ended:
+		return err
+	case <-ctx.Done():
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.conns[int32(c.fd)] == c {
+			p.remove(c)
+		}
+		return ctx.Err()
+	}
+}
+
+// add takes a copy of the socket, and closes the one that the runtime watches.
+func (p *Poller) add(c *Conn, read func() error) error {
+	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
+		return errors.Join(closed, err)
+	}
+	_ = c.Close()
+	c.read, c.ended = read, make(chan error, 1)
+	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}); err != nil {
+		return errors.Join(err, unix.Close(c.fd))
+	}
+	p.conns[int32(c.fd)] = c
+	return nil
+}
+
+func (p *Poller) remove(c *Conn) {
+	delete(p.conns, int32(c.fd))
+	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, c.fd, nil)
+	_ = unix.Close(c.fd)
+}
+
+func (c *Conn) Read(into []byte) (int, error) {
+	if c.fd < 0 {
+		return c.Conn.Read(into)
+	}
+	if c.reads == 0 {
+		return 0, ErrDrained
+	}
+	n, errno := quietCall(unix.SYS_READ, uintptr(c.fd), into)
+	if c.reads--; n < len(into) {
+		c.reads = 0 // That was all. If more has come since, the next poll sees it.
+	}
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, ErrDrained
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case n == 0 && len(into) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// Write fails if a served connection has no room. Only acknowledgements go this way.
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.fd < 0 {
+		return c.Conn.Write(data)
+	}
+	if n := WriteSome(uintptr(c.fd), data); n < len(data) {
+		return n, io.ErrShortWrite
+	}
+	return len(data), nil
+}
+
+// WriteSome writes without waiting, and returns how much the kernel took.
+func WriteSome(fd uintptr, data []byte) int {
+	n, _ := quietCall(unix.SYS_WRITE, fd, data)
+	return n
+}
+
+// A system call that may block wakes the runtime's monitor thread, which on a
+// quiet node took a quarter of all CPU. These never block, so the runtime is not told.
+
+func quietCall(call, fd uintptr, data []byte) (int, unix.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func ready(set uintptr, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}

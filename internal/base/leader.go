@@ -63,7 +63,11 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_Get:
 		l.get(req, op.Get)
 	case *wire.Request_Read:
-		l.term.Confirm(func() { l.readMany(req, op.Read) })
+		if req.Claim != nil {
+			l.readMany(req, op.Read)
+		} else {
+			l.term.Confirm(func() { l.readMany(req, op.Read) })
+		}
 	case *wire.Request_Scan:
 		l.term.Confirm(func() { l.page(req, op.Scan) })
 	case *wire.Request_Fetch:

@@ -46,12 +46,10 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "folder", cfg.Dir, "error", err)
 				os.Exit(1)
 			}
-			cfg.Lanes = cmp.Or(cfg.Lanes, cores)
+			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
 			// With a single thread, a compaction would hold up every request for a time slice.
-			runtime.GOMAXPROCS(max(cores, 2))
-			if os.Getenv("X_HUGE") != "" {
-				budget.PreferHugePages(cfg.MemoryBytes)
-			}
+			runtime.GOMAXPROCS(max(cores, cfg.Lanes+2))
+			budget.PreferHugePages(cfg.MemoryBytes)
 			budget.PaceCollector(cfg.MemoryBytes)
 			return node.Run(cmd.Context(), cfg)
 		},
@@ -72,7 +70,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --certs")
 	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
 	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
-	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for each core)")
+	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for every two cores)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
 	f.Var((*byteSize)(&cfg.ChangeLogBytes), "change-log-limit", "the most change log that a base shard keeps; an index that is further behind is rebuilt (default 256MB)")

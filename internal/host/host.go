@@ -75,6 +75,7 @@ type Host struct {
 	ports    []*port // the keeper's, then the workers'
 	offloads sync.WaitGroup
 
+	terms            replica.Terms
 	counters         replica.Counters
 	refused, dropped atomic.Uint64
 }
@@ -160,6 +161,7 @@ func (h *Host) Receive(from uint32, data []byte) error {
 
 // distribute posts envelopes to their lanes, one post for each lane.
 func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
+	envelopes = h.answerConfirms(from, envelopes)
 	for _, p := range h.ports {
 		mine := func(e *wire.Envelope) bool { return h.portOf(e.ToShard) == p }
 		if !slices.ContainsFunc(envelopes, mine) {
@@ -177,6 +179,29 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 			}
 		})
 	}
+}
+
+// answerConfirms returns the envelopes that are left, with the answers among them if they are for this node.
+func (h *Host) answerConfirms(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
+	var frame []byte
+	left := envelopes[:0]
+	for _, e := range envelopes {
+		ask := e.GetConfirm()
+		if ask == nil || ask.Ack {
+			left = append(left, e)
+		} else if answer := h.terms.Answer(ask); answer != nil {
+			e = &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Confirm{Confirm: answer}}
+			if from == h.cfg.Node {
+				left = append(left, e)
+			} else {
+				frame = appendEnvelope(slices.Grow(frame, 256), e)
+			}
+		}
+	}
+	if frame != nil {
+		h.cfg.Network.Send(from, frame)
+	}
+	return left
 }
 
 // Submit gives a client's request to this node's replica of a shard. Respond is

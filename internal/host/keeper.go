@@ -29,7 +29,7 @@ type keeper struct {
 }
 
 func newKeeper(h *Host) *keeper {
-	return &keeper{port: newPort(h, func(bool) bool { return false }), logs: h.cfg.Logs.NewWriter()}
+	return &keeper{port: newPort(h, func() {}), logs: h.cfg.Logs.NewWriter()}
 }
 
 func (k *keeper) recover(log *raftlog.Log) {

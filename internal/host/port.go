@@ -39,27 +39,19 @@ type port struct {
 	outboxes map[uint32]*outbox
 	filled   []*outbox
 	local    []*wire.Envelope
-	pace     pace
 }
 
 type outbox struct {
-	node   uint32
-	frame  []byte
-	urgent bool
+	node  uint32
+	frame []byte
 }
 
-func newPort(h *Host, flush func(paced bool) (more bool)) *port {
+// newPort makes a port whose turns end with finish, and then the sending of what is left.
+func newPort(h *Host, finish func()) *port {
 	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, outboxes: map[uint32]*outbox{}}
 	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, func() {
-		due := p.pace.due(p.lane.Now())
-		more := flush(due)
-		if worked := p.flush(due); due && worked {
-			p.pace.spend(p.lane.Now())
-		}
-		if !due && (more || len(p.filled) > 0) && !p.pace.armed {
-			p.pace.armed = true
-			p.lane.After(p.pace.wait(p.lane.Now()), func() { p.pace.armed = false })
-		}
+		finish()
+		p.flush()
 	})
 	p.router = route.New(p.lane, p)
 	h.ports = append(h.ports, p)
@@ -100,48 +92,62 @@ func (p *port) Send(node uint32, e *wire.Envelope) {
 	if len(box.frame) == 0 {
 		p.filled = append(p.filled, box)
 	}
-	box.urgent = box.urgent || urgent(e)
-	size := e.SizeVT()
-	frame := protowire.AppendVarint(protowire.AppendTag(box.frame, 1, protowire.BytesType), uint64(size))
-	box.frame = slices.Grow(frame, size)[:len(frame)+size]
-	if _, err := e.MarshalToSizedBufferVT(box.frame); err != nil {
-		panic(err)
-	}
+	box.frame = appendEnvelope(box.frame, e)
 }
 
-func (p *port) flush(all bool) (paced bool) {
-	p.filled = slices.DeleteFunc(p.filled, func(box *outbox) bool {
-		if !all && !box.urgent {
-			return false
-		}
-		paced = paced || !box.urgent
+func appendEnvelope(frame []byte, e *wire.Envelope) []byte {
+	size := e.SizeVT()
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, 1, protowire.BytesType), uint64(size))
+	frame = slices.Grow(frame, size)[:len(frame)+size]
+	if _, err := e.MarshalToSizedBufferVT(frame); err != nil {
+		panic(err)
+	}
+	return frame
+}
+
+func (p *port) flush() {
+	for _, box := range p.filled {
 		if box.node != 0 {
 			p.host.cfg.Network.Send(box.node, box.frame)
 		}
-		if box.frame, box.urgent = box.frame[:0], false; cap(box.frame) > keepOutbox {
+		if box.frame = box.frame[:0]; cap(box.frame) > keepOutbox {
 			box.frame = nil
 		}
-		return true
-	})
+	}
+	p.filled = p.filled[:0]
 	if len(p.local) > 0 {
 		p.host.distribute(p.host.cfg.Node, p.local)
 		p.local = nil
 	}
-	return paced
 }
 
 func (p *port) receive(from uint32, e *wire.Envelope) {
-	switch body := e.Body.(type) {
-	case *wire.Envelope_Reply:
-		p.router.Replied(from, e.Call, body.Reply)
-	case *wire.Envelope_Request:
-		caller := shard.Address{Node: from, Shard: e.FromShard}
-		p.serve(e.ToShard, shard.NewRequest(body.Request, caller, p.host.deadline(body.Request), func(reply *wire.Reply) {
-			if e.Call != 0 {
-				p.Send(from, &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}})
-			}
-		}))
+	switch {
+	case e.GetRequest() != nil:
+		p.take(from, e)
+	case e.Claim != nil:
+		p.router.Claimed(from, e.Call, e.Claim, e.GetReply())
+	case e.GetReply() != nil:
+		p.router.Replied(from, e.Call, e.GetReply())
+	case e.Call != 0:
+		p.router.Attested(e.Call, e.GetConfirm())
 	default:
 		p.other(from, e)
 	}
+}
+
+func (p *port) take(from uint32, e *wire.Envelope) {
+	var req *shard.Request
+	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: from, Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
+		if e.Call == 0 {
+			return
+		}
+		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
+		if reply.Error == nil {
+			answer.Claim = req.Claim
+		}
+		p.Send(from, answer)
+	})
+	req.Attested = e.Attested
+	p.serve(e.ToShard, req)
 }

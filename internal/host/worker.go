@@ -29,11 +29,16 @@ type status struct {
 
 func newWorker(h *Host) *worker {
 	w := &worker{}
-	w.port = newPort(h, func(due bool) bool { return w.replicas.Flush(due) })
+	w.port = newPort(h, func() {
+		// Lookups first: what they send does not wait for the turn's writes.
+		w.replicas.StartConfirms()
+		w.flush()
+		w.replicas.Flush()
+	})
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open,
-		Log: h.cfg.Log, Counters: &h.counters, Fatal: h.cfg.Fatal,
+		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10),
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive

@@ -20,8 +20,8 @@ func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
 	if len(ask.Keys) > 0 {
 		after.positions = []token.Position{{Shard: ask.Source, LSN: ask.Lsn}}
 	}
-	l.whenCurrent(req, after, func() {
-		// An empty command is applied after all that queries have been shown.
+	l.whenReached(req, after, func() {
+		// An empty command is applied after all that queries have been shown, and confirms this leader.
 		l.indexer.logTaken()
 		l.propose(&wire.IndexCommand{}, func(any) { req.Reply(&wire.Reply{Result: &wire.Reply_Inspect{Inspect: l.digests(ask)}}) })
 	})

@@ -78,18 +78,40 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest, first bool) {
 	case l.term.Now()-l.indexer.startedAt < firstAnswersWait && l.indexer.lag() == unknownLag:
 		l.term.After(time.Millisecond, func() { l.query(req, q, first) })
 	default:
-		l.whenCurrent(req, p, func() {
+		reply := l.onceConfirmed(req)
+		l.whenReached(req, p, func() {
 			if first {
-				l.mergeBuckets(req, q, p)
+				l.mergeBuckets(req, q, p, func(whole page) { reply(whole.asAnswer(p.Plan)) })
 			} else {
-				l.readPage(req, p, func(part page) { req.Reply(part.asBucket()) })
+				l.readPage(req, p, func(part page) { reply(part.asBucket()) })
 			}
 		})
 	}
 }
 
-// whenCurrent calls done once this leader is confirmed and has reached the tokens.
-func (l *leader) whenCurrent(req *shard.Request, p plan, done func()) {
+// onceConfirmed starts a confirmation, and returns a way to reply that waits for it.
+//
+// So a page is read, and its rows are checked, while the round is under way.
+// That is sound because a mark or a spread counts for its writer only once this
+// leader has applied it. If the round succeeds, no other leader had applied any
+// when the query came, so the state that was read lacked none.
+func (l *leader) onceConfirmed(req *shard.Request) func(*wire.Reply) {
+	var held *wire.Reply
+	confirmed := false
+	l.term.Confirm(func() {
+		if confirmed = true; held != nil {
+			req.Reply(held)
+		}
+	})
+	return func(reply *wire.Reply) {
+		if held = reply; confirmed {
+			req.Reply(reply)
+		}
+	}
+}
+
+// whenReached calls done once the entries reflect the tokens.
+func (l *leader) whenReached(req *shard.Request, p plan, done func()) {
 	w := &wait{left: 1, abandoned: req.Answered, done: done}
 	for _, at := range p.positions {
 		l.indexer.await(l.sources[at.Shard], at.LSN, w)
@@ -97,7 +119,7 @@ func (l *leader) whenCurrent(req *shard.Request, p plan, done func()) {
 	if w.left > 1 {
 		req.Late = l.notCurrent
 	}
-	l.term.Confirm(w.arrive)
+	w.arrive()
 }
 
 func (l *leader) notCurrent() *api.Error {
@@ -106,14 +128,13 @@ func (l *leader) notCurrent() *api.Error {
 	return err
 }
 
-// mergeBuckets reads every bucket of a value. The width is read after the
-// confirmation, so it covers every write that committed before the query came.
-func (l *leader) mergeBuckets(req *shard.Request, q *api.QueryRequest, p plan) {
+// mergeBuckets reads every bucket of a value.
+func (l *leader) mergeBuckets(req *shard.Request, q *api.QueryRequest, p plan, done func(page)) {
 	width := l.width(p.Value)
 	parts := make([]page, 0, width)
 	arrived := func(part page) {
 		if parts = append(parts, part); len(parts) == width {
-			req.Reply(merge(p.Plan, parts).asAnswer(p.Plan))
+			done(merge(p.Plan, parts))
 		}
 	}
 	if width > 1 && len(q.Tokens) > 0 {

@@ -22,7 +22,7 @@ type diary struct {
 
 func newDiary() *diary {
 	d := &diary{}
-	d.Lane = New(&d.clock, 1, func(work func()) { work() }, d.note("flush"))
+	d.Lane = NewLoop(&d.clock).NewLane(1, func(work func()) { work() }, d.note("flush"))
 	return d
 }
 
@@ -47,8 +47,8 @@ func TestATurnRunsPostsThenDueTimersThenFlushesOnce(t *testing.T) {
 	d.clock.now = 2
 	d.turn(t, "a", "b", "first", "second", "third", "flush")
 	d.turn(t)
-	if d.NextTimer() != 3 || d.Backlog() != 0 {
-		t.Errorf("next timer %v, backlog %d", d.NextTimer(), d.Backlog())
+	if d.loop.nextTimer() != 3 || d.Backlog() != 0 {
+		t.Errorf("next timer %v, backlog %d", d.loop.nextTimer(), d.Backlog())
 	}
 }
 
@@ -66,8 +66,8 @@ func TestEveryKeepsItsPhaseAndSkipsWhatItMissed(t *testing.T) {
 	d.Every(10, d.note("tick"))
 	d.clock.now = 47
 	d.turn(t, "tick", "flush")
-	if d.NextTimer() != 50 {
-		t.Errorf("the next tick is at %d", d.NextTimer())
+	if d.loop.nextTimer() != 50 {
+		t.Errorf("the next tick is at %d", d.loop.nextTimer())
 	}
 }
 
@@ -104,10 +104,16 @@ type realClock struct{ start time.Time }
 func (c realClock) Now() time.Duration { return time.Since(c.start) }
 func (c realClock) Wall() time.Time    { return time.Now() }
 
+type noLinks struct{}
+
+func (noLinks) Poll()                     {}
+func (noLinks) Flush()                    {}
+func (noLinks) Readable() <-chan struct{} { return nil }
+
 // The race detector checks that they run one at a time.
 func TestARunningLaneLosesNoPostAndNoTimer(t *testing.T) {
 	const posters, each = 4, 500
-	l := New(realClock{time.Now()}, 1, nil, func() {})
+	l := NewLoop(realClock{time.Now()}).NewLane(1, nil, func() {})
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var all sync.WaitGroup
@@ -125,6 +131,6 @@ func TestARunningLaneLosesNoPostAndNoTimer(t *testing.T) {
 			}
 		})
 	}
-	l.Run(ctx)
+	l.loop.Run(ctx, noLinks{})
 	all.Wait()
 }

@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -30,7 +31,7 @@ func knob(name string, d time.Duration) time.Duration {
 var (
 	cycle = knob("X_CYCLE", 200*time.Microsecond)
 	// The loop takes turns itself for about this long in one cycle.
-	ownTurns    = knob("X_OWN", 300*time.Microsecond)
+	ownTurns    = knob("X_OWN", 100*time.Microsecond)
 	helperFlush = os.Getenv("X_HFLUSH") != ""
 )
 
@@ -116,9 +117,8 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
-	if os.Getenv("X_SLICE") != "" {
-		hurry()
-	}
+	runtime.LockOSThread() // For good: the thread is changed, and ends with this goroutine.
+	hurry()
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"runtime"
 	"time"
 	"unsafe"
 
@@ -19,9 +18,8 @@ func nap(d time.Duration) {
 // hurry asks the kernel for short time slices for the caller's thread. It gets
 // no more CPU by that, but on waking it goes ahead of threads that run for long.
 func hurry() {
-	runtime.LockOSThread()
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
-		attr.Runtime, attr.Flags = uint64(knob("X_SLICE", 0)), unix.SCHED_FLAG_RESET_ON_FORK
+		attr.Runtime, attr.Flags = uint64(knob("X_SLICE", 300*time.Microsecond)), unix.SCHED_FLAG_RESET_ON_FORK
 		_ = unix.SchedSetAttr(0, attr, 0) // It is only advice.
 	}
 }

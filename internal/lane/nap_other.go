@@ -5,3 +5,5 @@ package lane
 import "time"
 
 func nap(d time.Duration) { time.Sleep(d) }
+
+func hurry() {}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -16,11 +17,10 @@ const confirmRetry = 100 * time.Millisecond
 
 type confirms struct {
 	// In order of round and of index. Open requests bound it.
-	waiting            []confirm
-	round              uint64 // the last one started
-	sentAt             time.Duration
-	wanted             bool
-	answered, quickest uint64
+	waiting []confirm
+	round   uint64 // the last one started
+	sentAt  time.Duration
+	wanted  bool
 }
 
 type confirm struct {
@@ -56,13 +56,10 @@ func (t *term) startConfirm() {
 	r.set.Counters.Confirms.Add(1)
 	for _, v := range r.applied.Group.Voters {
 		if v.Replica != r.id {
-			r.send(v.Node, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: v.Replica, Term: t.number, Round: c.round, Spare: c.quickest != 0 && v.Replica != c.quickest}}})
+			r.send(v.Node, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: v.Replica, Term: t.number, Round: c.round}}})
 		}
 	}
 	t.follower(r.id).confirmed = c.round
-	if commit > r.applied.Index {
-		r.flush()
-	}
 	t.releaseConfirmed()
 }
 
@@ -74,23 +71,60 @@ func (t *term) tickConfirm(now time.Duration) {
 	}
 }
 
-func (r *replica) receiveConfirm(from uint32, m *wire.Confirm) {
-	if !m.Ack {
-		// Raft's term is never behind a vote that this replica has sent.
-		term := max(m.Term, r.raft.BasicStatus().GetTerm())
-		r.send(from, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: m.From, Term: m.Term, Round: m.Round, Ack: true, Spare: m.Spare, Later: term}}})
-		return
+// claim returns what a caller needs to confirm this leader, or nil while something
+// committed is not yet applied: that read must wait for a round of its own.
+func (t *term) claim() *wire.Claim {
+	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
+		return nil
 	}
+	claim := &wire.Claim{Term: t.number, Followers: make([]uint64, 0, 2)}
+	for _, v := range t.r.applied.Group.Voters {
+		if v.Replica != t.r.id {
+			claim.Followers = append(claim.Followers, v.Replica)
+		}
+	}
+	return claim
+}
+
+// Terms shows the terms of a node's replicas to any goroutine, so that a
+// follower's part in a round waits for no lane. A term is shown before any vote
+// or acknowledgement in it is sent, and none is shown from behind the gate.
+type Terms struct {
+	mu        sync.RWMutex
+	byReplica map[uint64]uint64
+}
+
+// Answer returns a follower's answer to a round, or nil if it has none.
+func (ts *Terms) Answer(m *wire.Confirm) *wire.Confirm {
+	ts.mu.RLock()
+	current, shown := ts.byReplica[m.To]
+	ts.mu.RUnlock()
+	if !shown {
+		return nil
+	}
+	return &wire.Confirm{From: m.To, To: m.From, Term: m.Term, Round: m.Round, Ack: true, Current: current}
+}
+
+func (r *replica) showTerm() {
+	ts := r.set.Terms
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.byReplica == nil {
+		ts.byReplica = map[uint64]uint64{}
+	}
+	if ts.byReplica[r.id], _, _ = r.log.HardState(); r.closed || r.gate.shut() {
+		delete(ts.byReplica, r.id)
+	}
+}
+
+func (r *replica) confirmed(m *wire.Confirm) {
 	switch t := r.term; {
 	case t == nil || m.Term != t.number:
-	case m.Later > t.number:
-		r.enterTerm(m.Later)
+	case m.Current > t.number:
+		r.enterTerm(m.Current)
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
-		if m.Round > t.confirms.answered {
-			t.confirms.answered, t.confirms.quickest = m.Round, m.From
-		}
 		t.releaseConfirmed()
 	}
 }

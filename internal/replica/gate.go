@@ -222,6 +222,7 @@ func (r *replica) checkFloor() {
 // becomeWhole logs that the gate is passed, after the entries that passed it.
 func (r *replica) becomeWhole() {
 	r.gate = nil
+	r.showTerm()
 	r.meta.WholeInRun = r.set.Run
 	r.log.SetMeta(wire.Encode(r.meta))
 }

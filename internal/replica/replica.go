@@ -112,12 +112,14 @@ func (r *replica) startRaft() {
 		r.set.Fatal(err)
 	}
 	r.raft = node
+	r.showTerm()
 	r.leaderLost(startDelay)
 	r.touch()
 }
 
 func (r *replica) close() {
 	r.closed = true
+	r.showTerm()
 	r.endTerm()
 	r.dismissAll()
 	r.abandonIncoming()
@@ -158,7 +160,7 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 		}
 	case *wire.Envelope_Confirm:
 		if body.Confirm.To == r.id {
-			r.receiveConfirm(from, body.Confirm)
+			r.confirmed(body.Confirm)
 		}
 	case *wire.Envelope_SnapshotChunk:
 		if body.SnapshotChunk.To == r.id {
@@ -225,7 +227,10 @@ func (r *replica) store(m *raftpb.Message, mustSync bool, votes []*raftpb.Messag
 		r.install(m.Snapshot)
 	}
 	if m.Term != nil {
-		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+		before, _, _ := r.log.HardState()
+		if r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit()); m.GetTerm() != before {
+			r.showTerm()
+		}
 	}
 	if len(m.Entries) > 0 {
 		r.log.Append(m.Entries)

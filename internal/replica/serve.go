@@ -54,6 +54,9 @@ func (r *replica) serve(req *shard.Request) {
 	}
 	switch {
 	case r.term != nil && r.term.leader != nil:
+		if req.Attested {
+			req.Claim = r.term.claim()
+		}
 		r.served = append(r.served, req)
 		r.term.leader.Serve(req)
 	case r.gate != nil:

@@ -16,7 +16,6 @@ package replica
 import (
 	"cmp"
 	"log/slog"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -43,6 +42,7 @@ type Site struct {
 	Open     shard.Opener
 	Log      *slog.Logger
 	Counters *Counters
+	Terms    *Terms
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
 	// Fatal stops the node, and does not return.
@@ -69,8 +69,6 @@ type Set struct {
 	oldDisk    bool
 	scratch    outgoing
 }
-
-var PaceAll = os.Getenv("X_PACEALL") != ""
 
 // NewSet makes an empty set.
 func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
@@ -205,31 +203,30 @@ func (s *Set) Reports() (reports []*wire.Report, replicas int) {
 // AfterSync calls f once all that this lane has written to the log is durable.
 func (s *Set) AfterSync(f func()) { s.afterSync = append(s.afterSync, f) }
 
-// Flush ends a turn: it carries out what the turn's events made Raft decide.
-func (s *Set) Flush(due bool) (more bool) {
-	for i := 0; i < len(s.confirming); i++ {
+// StartConfirms starts one round for each shard that has new reads.
+func (s *Set) StartConfirms() {
+	for i := 0; i < len(s.confirming); i++ { // A round of one voter ends at once, and may add to it.
 		if t := s.confirming[i]; t.current() {
 			t.startConfirm()
 		}
 	}
 	clear(s.confirming)
 	s.confirming = s.confirming[:0]
-	if !due && PaceAll {
-		return len(s.dirty) > 0 || len(s.afterSync) > 0
-	}
+}
+
+// Flush ends a turn: it carries out what the turn's events made Raft decide.
+func (s *Set) Flush() {
 	for i := 0; i < len(s.dirty); i++ { // Flushing may add to it.
 		r := s.dirty[i]
 		r.dirty = false
 		if !r.closed {
 			r.flush()
 		}
+		s.StartConfirms()
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
 
-	if !due {
-		return len(s.afterSync) > 0 || s.Logs.Pending()
-	}
 	if waiting := s.afterSync; len(waiting) > 0 || s.Logs.Pending() {
 		s.afterSync = nil
 		s.Logs.Submit(func() {
@@ -240,7 +237,6 @@ func (s *Set) Flush(due bool) (more bool) {
 			})
 		})
 	}
-	return false
 }
 
 // Save commits every replica's state to the engine, and returns a function to

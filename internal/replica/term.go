@@ -18,6 +18,7 @@ const (
 	// entry costs about as much as a small command, on each of three nodes.
 	maxEntriesInFlight = 2
 	maxEntryBytes      = 256 << 10
+	keepBatchBytes     = 16 << 10
 
 	idleHeartbeat = time.Second
 	// Followers learn the commit index from the next entry, or after this long.
@@ -35,6 +36,7 @@ type term struct {
 
 	// Commands not yet given to Raft, as entries. Open requests bound them.
 	batches         [][]byte
+	spare           []byte
 	entriesInFlight int
 	// One for each command that is not yet applied, in order.
 	results []func(any)
@@ -91,7 +93,8 @@ func (t *term) Number() uint64 { return t.number }
 func (t *term) Propose(command []byte, done func(any)) {
 	last := len(t.batches) - 1
 	if last < 0 || len(t.batches[last]) >= maxEntryBytes {
-		t.batches, last = append(t.batches, nil), last+1
+		t.batches, last = append(t.batches, t.spare[:0]), last+1
+		t.spare = nil
 	}
 	t.batches[last] = protowire.AppendBytes(t.batches[last], command)
 	t.results = append(t.results, done)
@@ -118,6 +121,9 @@ func (t *term) flush() {
 			return // A hand-over is under way. If it fails, a later flush goes on.
 		}
 		t.entriesInFlight++
+		if cap(t.batches[0]) <= keepBatchBytes {
+			t.spare = t.batches[0] // Raft has copied it.
+		}
 		t.batches = slices.Delete(t.batches, 0, 1)
 		t.r.set.Counters.Entries.Add(1)
 	}

@@ -24,6 +24,8 @@ const (
 	maxDoubts = 16
 	// The same node is asked again after this long, in case a message was lost.
 	resendAfter = 700 * time.Millisecond
+	// A leader whose claim is not borne out in this time is asked to confirm itself.
+	attestWithin = 25 * time.Millisecond
 	// So many hints are followed at once. More mean that replicas point at each other.
 	eagerHints = 3
 )
@@ -55,6 +57,8 @@ type call struct {
 	sentAt time.Duration
 	asked  uint32 // the node last sent to
 	hints  int
+
+	attestation *attestation // nil unless this is the first try of a read
 }
 
 // New makes a router.
@@ -83,7 +87,11 @@ func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration,
 	if leader == 0 || r.node.Peer(leader).Down {
 		leader = r.nextMember(to, leader)
 	}
-	r.aim(c, leader)
+	if req.GetRead() != nil {
+		r.attest(c, leader)
+	}
+	c.target, c.sentAt = leader, r.lane.Now()
+	r.send(c, leader)
 }
 
 // Replied takes a reply from a node.
@@ -164,6 +172,7 @@ func (r *Router) askOthers() {
 			if other == c.target {
 				other = r.nextMember(shard, other)
 			}
+			c.stopAttesting()
 			r.send(c, other)
 		}
 	}
@@ -179,7 +188,7 @@ func (r *Router) chase(c *call, now time.Duration) {
 		r.finish(c, &wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "shard %d did not answer in time; try again", shard)})
 	case c.target == 0:
 		r.aim(c, r.nextMember(shard, c.asked))
-	case waited >= resendAfter:
+	case waited >= resendAfter, c.attestation != nil && c.attestation.claim != nil && waited >= attestWithin:
 		r.aim(c, c.target)
 	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
 		r.doubted = append(r.doubted, c)
@@ -187,6 +196,7 @@ func (r *Router) chase(c *call, now time.Duration) {
 }
 
 func (r *Router) aim(c *call, node uint32) {
+	c.stopAttesting()
 	c.target, c.sentAt = node, r.lane.Now()
 	r.send(c, node)
 }

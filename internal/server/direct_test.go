@@ -56,7 +56,9 @@ func must(t *testing.T, err error) {
 
 func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
 	log := slog.New(slog.DiscardHandler)
-	s := New(Config{Transport: transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log), Log: log})
+	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log)
+	must(t, err)
+	s := New(Config{Transport: links, Log: log})
 	var listeners [2]net.Listener
 	for i := range listeners {
 		l, err := net.Listen("tcp", "127.0.0.1:0")

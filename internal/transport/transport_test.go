@@ -78,13 +78,35 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 		t.Fatal(err)
 	}
 	node.Address = l.Addr().String()
-	e := &end{node: node, Transport: New(&wire.Identity{Cluster: cluster, Node: node}, dialer, slog.New(slog.DiscardHandler))}
+	transport, err := New(&wire.Identity{Cluster: cluster, Node: node}, dialer, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := &end{node: node, Transport: transport}
 	e.knows()
 	if cluster != 0 {
 		e.Attach(e)
 	}
 	e.Divert(l, nil, connectionLimit)
-	e.stop = e.Close
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	go func() { // It stands in for the node's loop.
+		defer close(stopped)
+		for {
+			e.Poll()
+			e.Flush()
+			select {
+			case <-e.Readable():
+			case <-time.After(time.Millisecond):
+			case <-stopping:
+				return
+			}
+		}
+	}()
+	e.stop = sync.OnceFunc(func() {
+		close(stopping)
+		<-stopped
+		e.Close()
+	})
 	t.Cleanup(e.stop)
 	return e
 }

@@ -75,6 +75,10 @@ type Envelope struct {
 	FromShard uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	// Pairs a reply with its request. A request without it wants no reply.
 	Call uint64 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`
+	// With a request: the caller is asking the followers itself, and will take a claim.
+	Attested bool `protobuf:"varint,13,opt,name=attested,proto3" json:"attested,omitempty"`
+	// With a reply: it is not confirmed.
+	Claim *Claim `protobuf:"bytes,14,opt,name=claim,proto3" json:"claim,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -140,6 +144,20 @@ func (x *Envelope) GetCall() uint64 {
 		return x.Call
 	}
 	return 0
+}
+
+func (x *Envelope) GetAttested() bool {
+	if x != nil {
+		return x.Attested
+	}
+	return false
+}
+
+func (x *Envelope) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -864,12 +882,14 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xe6\x04\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xb0\x05\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x02 \x01(\rR\tfromShard\x12\x12\n" +
-	"\x04call\x18\x03 \x01(\x04R\x04call\x122\n" +
+	"\x04call\x18\x03 \x01(\x04R\x04call\x12\x1a\n" +
+	"\battested\x18\r \x01(\bR\battested\x12,\n" +
+	"\x05claim\x18\x0e \x01(\v2\x16.ledgerline.wire.ClaimR\x05claim\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x124\n" +
 	"\aconfirm\x18\x05 \x01(\v2\x18.ledgerline.wire.ConfirmH\x00R\aconfirm\x124\n" +
 	"\arequest\x18\x06 \x01(\v2\x18.ledgerline.wire.RequestH\x00R\arequest\x12.\n" +
@@ -939,84 +959,86 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Envelope)(nil),         // 1: ledgerline.wire.Envelope
 	(*Request)(nil),          // 2: ledgerline.wire.Request
 	(*Reply)(nil),            // 3: ledgerline.wire.Reply
-	(*RaftMessage)(nil),      // 4: ledgerline.wire.RaftMessage
-	(*Confirm)(nil),          // 5: ledgerline.wire.Confirm
-	(*GateQuery)(nil),        // 6: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),       // 7: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil),    // 8: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),      // 9: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),             // 10: ledgerline.wire.Beat
-	(*api.WriteRequest)(nil), // 11: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),   // 12: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),  // 13: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil), // 14: ledgerline.v1.QueryRequest
-	(*Read)(nil),             // 15: ledgerline.wire.Read
-	(*Fetch)(nil),            // 16: ledgerline.wire.Fetch
-	(*Feed)(nil),             // 17: ledgerline.wire.Feed
-	(*Intent)(nil),           // 18: ledgerline.wire.Intent
-	(*Chunk)(nil),            // 19: ledgerline.wire.Chunk
-	(*api.Spread)(nil),       // 20: ledgerline.v1.Spread
-	(*Sample)(nil),           // 21: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),   // 22: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),           // 23: ledgerline.wire.Expect
-	(*Inspect)(nil),          // 24: ledgerline.wire.Inspect
-	(*Repair)(nil),           // 25: ledgerline.wire.Repair
-	(*api.Error)(nil),        // 26: ledgerline.v1.Error
-	(*api.WriteReply)(nil),   // 27: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),     // 28: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),    // 29: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),   // 30: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),        // 31: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),      // 32: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),      // 33: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),     // 34: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),      // 35: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),     // 36: ledgerline.wire.InspectReply
+	(*Claim)(nil),            // 4: ledgerline.wire.Claim
+	(*RaftMessage)(nil),      // 5: ledgerline.wire.RaftMessage
+	(*Confirm)(nil),          // 6: ledgerline.wire.Confirm
+	(*GateQuery)(nil),        // 7: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),       // 8: ledgerline.wire.GateAnswer
+	(*SnapshotChunk)(nil),    // 9: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),      // 10: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),             // 11: ledgerline.wire.Beat
+	(*api.WriteRequest)(nil), // 12: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),   // 13: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),  // 14: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil), // 15: ledgerline.v1.QueryRequest
+	(*Read)(nil),             // 16: ledgerline.wire.Read
+	(*Fetch)(nil),            // 17: ledgerline.wire.Fetch
+	(*Feed)(nil),             // 18: ledgerline.wire.Feed
+	(*Intent)(nil),           // 19: ledgerline.wire.Intent
+	(*Chunk)(nil),            // 20: ledgerline.wire.Chunk
+	(*api.Spread)(nil),       // 21: ledgerline.v1.Spread
+	(*Sample)(nil),           // 22: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),   // 23: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),           // 24: ledgerline.wire.Expect
+	(*Inspect)(nil),          // 25: ledgerline.wire.Inspect
+	(*Repair)(nil),           // 26: ledgerline.wire.Repair
+	(*api.Error)(nil),        // 27: ledgerline.v1.Error
+	(*api.WriteReply)(nil),   // 28: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),     // 29: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),    // 30: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),   // 31: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),        // 32: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),      // 33: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),      // 34: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),     // 35: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),      // 36: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),     // 37: ledgerline.wire.InspectReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
-	4,  // 1: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
-	5,  // 2: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
-	2,  // 3: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
-	3,  // 4: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
-	6,  // 5: ledgerline.wire.Envelope.gate_query:type_name -> ledgerline.wire.GateQuery
-	7,  // 6: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
-	8,  // 7: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
-	9,  // 8: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	10, // 9: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
-	11, // 10: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	12, // 11: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	13, // 12: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	14, // 13: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	15, // 14: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	16, // 15: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	17, // 16: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	18, // 17: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	19, // 18: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	14, // 19: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	20, // 20: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	21, // 21: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	22, // 22: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	23, // 23: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	24, // 24: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	25, // 25: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	26, // 26: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	27, // 27: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	28, // 28: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	29, // 29: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	30, // 30: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	31, // 31: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	17, // 32: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	32, // 33: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	33, // 34: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	34, // 35: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	35, // 36: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	36, // 37: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 1: ledgerline.wire.Envelope.claim:type_name -> ledgerline.wire.Claim
+	5,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
+	6,  // 3: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
+	2,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
+	3,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
+	7,  // 6: ledgerline.wire.Envelope.gate_query:type_name -> ledgerline.wire.GateQuery
+	8,  // 7: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
+	9,  // 8: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
+	10, // 9: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
+	11, // 10: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
+	12, // 11: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	13, // 12: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	14, // 13: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	15, // 14: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	16, // 15: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	17, // 16: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	18, // 17: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	19, // 18: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	20, // 19: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	15, // 20: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	21, // 21: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	22, // 22: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	23, // 23: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	24, // 24: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	25, // 25: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	26, // 26: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	27, // 27: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	28, // 28: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	29, // 29: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	30, // 30: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	31, // 31: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	32, // 32: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	18, // 33: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	33, // 34: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	34, // 35: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	35, // 36: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	36, // 37: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	37, // 38: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }

@@ -216,10 +216,8 @@ type Confirm struct {
 	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Round uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	Ack   bool                   `protobuf:"varint,5,opt,name=ack,proto3" json:"ack,omitempty"`
-	// In an answer: the term that the follower is in, if it is a later one.
-	Later uint64 `protobuf:"varint,6,opt,name=later,proto3" json:"later,omitempty"`
-	// Another follower is expected to answer first, so this one is in no hurry.
-	Spare         bool `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
+	// In an answer: the term that the follower is in.
+	Current       uint64 `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,18 +287,65 @@ func (x *Confirm) GetAck() bool {
 	return false
 }
 
-func (x *Confirm) GetLater() uint64 {
+func (x *Confirm) GetCurrent() uint64 {
 	if x != nil {
-		return x.Later
+		return x.Current
 	}
 	return 0
 }
 
-func (x *Confirm) GetSpare() bool {
+// Claim is a leader's word that it leads, for the caller to check with its followers.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The other voters.
+	Followers     []uint64 `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	if x != nil {
-		return x.Spare
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Claim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Claim) GetFollowers() []uint64 {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
 }
 
 // Group is a shard's membership as its own log has it.
@@ -318,7 +363,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	mi := &file_internal_wire_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +375,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	mi := &file_internal_wire_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +388,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Group) GetVoters() []*api.Member {
@@ -385,7 +430,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +442,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +455,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupChange) GetMember() *api.Member {
@@ -441,7 +486,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +498,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +511,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -516,7 +561,7 @@ type ReplicaMeta struct {
 
 func (x *ReplicaMeta) Reset() {
 	*x = ReplicaMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +573,7 @@ func (x *ReplicaMeta) String() string {
 func (*ReplicaMeta) ProtoMessage() {}
 
 func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +586,7 @@ func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMeta.ProtoReflect.Descriptor instead.
 func (*ReplicaMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaMeta) GetShard() uint32 {
@@ -597,7 +642,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +654,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +667,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeMeta) GetRun() uint64 {
@@ -653,7 +698,7 @@ type GateQuery struct {
 
 func (x *GateQuery) Reset() {
 	*x = GateQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +710,7 @@ func (x *GateQuery) String() string {
 func (*GateQuery) ProtoMessage() {}
 
 func (x *GateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +723,7 @@ func (x *GateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateQuery.ProtoReflect.Descriptor instead.
 func (*GateQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GateQuery) GetTo() uint64 {
@@ -718,7 +763,7 @@ type GateAnswer struct {
 
 func (x *GateAnswer) Reset() {
 	*x = GateAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +775,7 @@ func (x *GateAnswer) String() string {
 func (*GateAnswer) ProtoMessage() {}
 
 func (x *GateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +788,7 @@ func (x *GateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateAnswer.ProtoReflect.Descriptor instead.
 func (*GateAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GateAnswer) GetFrom() uint64 {
@@ -811,7 +856,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +868,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +881,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetFrom() uint64 {
@@ -906,7 +951,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +963,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +976,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -979,7 +1024,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1036,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1049,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Beat) GetRun() uint64 {
@@ -1085,15 +1130,17 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x95\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x83\x01\n" +
 	"\aConfirm\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x10\n" +
-	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x14\n" +
-	"\x05later\x18\x06 \x01(\x04R\x05later\x12\x14\n" +
-	"\x05spare\x18\a \x01(\bR\x05spare\"\xac\x01\n" +
+	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x18\n" +
+	"\acurrent\x18\x06 \x01(\x04R\acurrent\"9\n" +
+	"\x05Claim\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\"\xac\x01\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
@@ -1171,34 +1218,35 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),   // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),     // 1: ledgerline.wire.RaftEntry
 	(*Confirm)(nil),       // 2: ledgerline.wire.Confirm
-	(*Group)(nil),         // 3: ledgerline.wire.Group
-	(*GroupChange)(nil),   // 4: ledgerline.wire.GroupChange
-	(*Applied)(nil),       // 5: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),   // 6: ledgerline.wire.ReplicaMeta
-	(*NodeMeta)(nil),      // 7: ledgerline.wire.NodeMeta
-	(*GateQuery)(nil),     // 8: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),    // 9: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil), // 10: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 11: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),          // 12: ledgerline.wire.Beat
-	(*api.Member)(nil),    // 13: ledgerline.v1.Member
-	(api.Shard_Kind)(0),   // 14: ledgerline.v1.Shard.Kind
+	(*Claim)(nil),         // 3: ledgerline.wire.Claim
+	(*Group)(nil),         // 4: ledgerline.wire.Group
+	(*GroupChange)(nil),   // 5: ledgerline.wire.GroupChange
+	(*Applied)(nil),       // 6: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),   // 7: ledgerline.wire.ReplicaMeta
+	(*NodeMeta)(nil),      // 8: ledgerline.wire.NodeMeta
+	(*GateQuery)(nil),     // 9: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),    // 10: ledgerline.wire.GateAnswer
+	(*SnapshotChunk)(nil), // 11: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),   // 12: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),          // 13: ledgerline.wire.Beat
+	(*api.Member)(nil),    // 14: ledgerline.v1.Member
+	(api.Shard_Kind)(0),   // 15: ledgerline.v1.Shard.Kind
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	13, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	13, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	13, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	3,  // 4: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	14, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	3,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	3,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	4,  // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	14, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	14, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	14, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	4,  // 4: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	15, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	4,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	4,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
+	5,  // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1217,7 +1265,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,11 +62,32 @@ func New(env shard.AgentEnv, config Config) shard.Agent {
 	return &agent{Config: config, env: env}
 }
 
-// Serve takes a poke, the only request that an agent gets.
 func (a *agent) Serve(r *shard.Request) {
-	a.poked = true
 	r.Reply(&wire.Reply{})
-	a.beat()
+	switch op := r.GetCatalog().GetOp().(type) {
+	case *wire.CatalogRequest_Read:
+		if view := a.env.View(); view.Version > op.Read.Since {
+			a.tell(r.From.Node, &wire.CatalogRequest{Op: &wire.CatalogRequest_News{News: view.Whole()}})
+		}
+	case *wire.CatalogRequest_News:
+		a.learn(op.News)
+	default:
+		a.poked = true
+		a.beat()
+	}
+}
+
+// askAround asks some other node for a newer copy. The catalog may be down just
+// because this node, by its old copy, looks for its replicas in the wrong places.
+func (a *agent) askAround() {
+	view := a.env.View()
+	nodes := view.Nodes()
+	read := &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: view.Version}}
+	a.tell(nodes[a.env.Rand().IntN(len(nodes))].Id, &wire.CatalogRequest{Op: read})
+}
+
+func (a *agent) tell(node uint32, request *wire.CatalogRequest) {
+	a.env.Tell(shard.Address{Node: node}, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}})
 }
 
 func (a *agent) Tick() {
@@ -114,11 +135,14 @@ func (a *agent) hear(reply *wire.Reply) {
 	}
 	if reply.Error != nil {
 		a.earliest = a.env.Now() + retryAfter
+		a.askAround()
 	}
-	delta := reply.GetCatalog().GetDelta()
-	if delta == nil {
-		return
+	if delta := reply.GetCatalog().GetDelta(); delta != nil {
+		a.learn(delta)
 	}
+}
+
+func (a *agent) learn(delta *api.Delta) {
 	view := a.env.View().Apply(delta)
 	if view == a.env.View() {
 		return

@@ -22,8 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CatalogRequest goes to the catalog shard, except for a poke. Each may arrive
-// twice, or late.
+// CatalogRequest goes to the catalog shard, except for what agents get: a poke,
+// news, and a read from another agent. Each may arrive twice, or late.
 type CatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
@@ -35,6 +35,7 @@ type CatalogRequest struct {
 	//	*CatalogRequest_IndexStatus
 	//	*CatalogRequest_Status
 	//	*CatalogRequest_Poke
+	//	*CatalogRequest_News
 	Op            isCatalogRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -140,6 +141,15 @@ func (x *CatalogRequest) GetPoke() uint64 {
 	return 0
 }
 
+func (x *CatalogRequest) GetNews() *api.Delta {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_News); ok {
+			return x.News
+		}
+	}
+	return nil
+}
+
 type isCatalogRequest_Op interface {
 	isCatalogRequest_Op()
 }
@@ -176,6 +186,11 @@ type CatalogRequest_Poke struct {
 	Poke uint64 `protobuf:"varint,7,opt,name=poke,proto3,oneof"`
 }
 
+type CatalogRequest_News struct {
+	// One agent's copy of the catalog, for another whose read showed that it is behind.
+	News *api.Delta `protobuf:"bytes,8,opt,name=news,proto3,oneof"`
+}
+
 func (*CatalogRequest_Join) isCatalogRequest_Op() {}
 
 func (*CatalogRequest_Heartbeat) isCatalogRequest_Op() {}
@@ -189,6 +204,8 @@ func (*CatalogRequest_IndexStatus) isCatalogRequest_Op() {}
 func (*CatalogRequest_Status) isCatalogRequest_Op() {}
 
 func (*CatalogRequest_Poke) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_News) isCatalogRequest_Op() {}
 
 type CatalogReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -750,7 +767,7 @@ var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xf6\x02\n" +
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xa2\x03\n" +
 	"\x0eCatalogRequest\x12+\n" +
 	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
@@ -758,7 +775,8 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05alter\x18\x04 \x01(\v2\x1b.ledgerline.v1.AlterRequestH\x00R\x05alter\x12=\n" +
 	"\findex_status\x18\x05 \x01(\v2\x18.ledgerline.v1.IndexNameH\x00R\vindexStatus\x126\n" +
 	"\x06status\x18\x06 \x01(\v2\x1c.ledgerline.v1.StatusRequestH\x00R\x06status\x12\x14\n" +
-	"\x04poke\x18\a \x01(\x04H\x00R\x04pokeB\x04\n" +
+	"\x04poke\x18\a \x01(\x04H\x00R\x04poke\x12*\n" +
+	"\x04news\x18\b \x01(\v2\x14.ledgerline.v1.DeltaH\x00R\x04newsB\x04\n" +
 	"\x02op\"\x8f\x02\n" +
 	"\fCatalogReply\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x12\n" +
@@ -847,23 +865,24 @@ var file_internal_wire_catalog_proto_depIdxs = []int32{
 	9,  // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
 	10, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
 	11, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
-	12, // 6: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
-	13, // 7: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
-	14, // 8: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
-	15, // 9: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
-	16, // 10: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
-	17, // 11: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
-	16, // 12: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
-	18, // 13: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
-	12, // 14: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	5,  // 15: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	6,  // 16: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	5,  // 17: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
+	12, // 7: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
+	13, // 8: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
+	14, // 9: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
+	15, // 10: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
+	16, // 11: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
+	17, // 12: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
+	16, // 13: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
+	18, // 14: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
+	12, // 15: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	5,  // 16: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	6,  // 17: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	5,  // 18: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }
@@ -880,6 +899,7 @@ func file_internal_wire_catalog_proto_init() {
 		(*CatalogRequest_IndexStatus)(nil),
 		(*CatalogRequest_Status)(nil),
 		(*CatalogRequest_Poke)(nil),
+		(*CatalogRequest_News)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

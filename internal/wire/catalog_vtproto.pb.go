@@ -128,6 +128,21 @@ func (m *CatalogRequest_Poke) CloneVT() isCatalogRequest_Op {
 	return r
 }
 
+func (m *CatalogRequest_News) CloneVT() isCatalogRequest_Op {
+	if m == nil {
+		return (*CatalogRequest_News)(nil)
+	}
+	r := new(CatalogRequest_News)
+	if rhs := m.News; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Delta }); ok {
+			r.News = vtpb.CloneVT()
+		} else {
+			r.News = proto.Clone(rhs).(*api.Delta)
+		}
+	}
+	return r
+}
+
 func (m *CatalogReply) CloneVT() *CatalogReply {
 	if m == nil {
 		return (*CatalogReply)(nil)
@@ -549,6 +564,35 @@ func (this *CatalogRequest_Poke) EqualVT(thatIface isCatalogRequest_Op) bool {
 	}
 	if this.Poke != that.Poke {
 		return false
+	}
+	return true
+}
+
+func (this *CatalogRequest_News) EqualVT(thatIface isCatalogRequest_Op) bool {
+	that, ok := thatIface.(*CatalogRequest_News)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.News, that.News; p != q {
+		if p == nil {
+			p = &api.Delta{}
+		}
+		if q == nil {
+			q = &api.Delta{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.Delta) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1055,6 +1099,37 @@ func (m *CatalogRequest_Poke) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Poke))
 	i--
 	dAtA[i] = 0x38
+	return len(dAtA) - i, nil
+}
+func (m *CatalogRequest_News) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CatalogRequest_News) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.News != nil {
+		if vtmsg, ok := interface{}(m.News).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.News)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x42
+	}
 	return len(dAtA) - i, nil
 }
 func (m *CatalogReply) MarshalVT() (dAtA []byte, err error) {
@@ -1777,6 +1852,24 @@ func (m *CatalogRequest_Poke) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.Poke))
 	return n
 }
+func (m *CatalogRequest_News) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.News != nil {
+		if size, ok := interface{}(m.News).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.News)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CatalogReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2383,6 +2476,63 @@ func (m *CatalogRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Op = &CatalogRequest_Poke{Poke: v}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field News", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*CatalogRequest_News); ok {
+				if unmarshal, ok := interface{}(oneof.News).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.News); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.Delta{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &CatalogRequest_News{News: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4105,6 +4255,63 @@ func (m *CatalogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Op = &CatalogRequest_Poke{Poke: v}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field News", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*CatalogRequest_News); ok {
+				if unmarshal, ok := interface{}(oneof.News).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.News); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.Delta{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &CatalogRequest_News{News: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

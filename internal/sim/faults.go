@@ -199,6 +199,7 @@ func (w *world) stallLinks() {
 	name, chosen := w.around(w.victim())
 	d, share := w.upTo(longest), oneOf(w.schedule, 50, 100)
 	w.note("for %v: %d%% of %s stall", d, share, name)
+	w.stalledUntil = max(w.stalledUntil, w.now+d)
 	for _, l := range linksWhere(w, chosen, func(l *link) *link { return l }) {
 		if w.chance(share) {
 			l.busyUntil = max(l.busyUntil, w.now+d)

@@ -68,6 +68,9 @@ func (w *world) reports() (all []*wire.Report) {
 
 // problem names one thing that is amiss, if there is any.
 func (w *world) problem(reports []*wire.Report) string {
+	if w.now < w.stalledUntil {
+		return "links are still stalled"
+	}
 	for _, m := range w.machines {
 		switch p := m.process; {
 		case m.held > 0:

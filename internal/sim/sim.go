@@ -84,8 +84,11 @@ type world struct {
 
 	undos  []func()
 	healed bool
-	stats  Stats
-	err    error
+	// Frames that are held up keep their time of arrival, so healing cannot cut a stall short.
+	stalledUntil time.Duration
+
+	stats Stats
+	err   error
 }
 
 // settings differ from one schedule to the next.

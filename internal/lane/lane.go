@@ -37,7 +37,7 @@ type Lane struct {
 		since  time.Duration // when the oldest was posted
 	}
 	loop *Loop
-	// away is set while the lane's own goroutine has it, and not the loop.
+	// away is set while some goroutine has the lane. The loop then leaves it alone.
 	away    atomic.Bool
 	handOff chan struct{}
 	cost    time.Duration // of a turn, lately

@@ -1,9 +1,7 @@
 package lane
 
 import (
-	"context"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 )
@@ -97,40 +95,4 @@ func TestBackgroundWorkYieldsToClients(t *testing.T) {
 	}
 	after(restFactor*took-1, idleJobs)
 	after(1, idleJobs+1)
-}
-
-type realClock struct{ start time.Time }
-
-func (c realClock) Now() time.Duration { return time.Since(c.start) }
-func (c realClock) Wall() time.Time    { return time.Now() }
-
-type noLinks struct{}
-
-func (noLinks) Poll()                     {}
-func (noLinks) Flush()                    {}
-func (noLinks) Readable() <-chan struct{} { return nil }
-
-// The race detector checks that they run one at a time.
-func TestARunningLaneLosesNoPostAndNoTimer(t *testing.T) {
-	const posters, each = 4, 500
-	l := NewLoop(realClock{time.Now()}).NewLane(1, nil, func() {})
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	var all sync.WaitGroup
-	left := posters * each
-	for range posters {
-		all.Go(func() {
-			for i := range each {
-				l.Post(func() {
-					l.After(time.Duration(i)*time.Microsecond, func() {
-						if left--; left == 0 {
-							stop()
-						}
-					})
-				})
-			}
-		})
-	}
-	l.loop.Run(ctx, noLinks{})
-	all.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +19,8 @@ import (
 //     wake-ups and frames stops growing with its load.
 //   - Short turns are taken by the loop itself. A lane whose turns have grown
 //     long gets them on its own goroutine, so that cores are used when needed.
+//   - A turn that was expected to be short may block, say on a disk. Then a new
+//     goroutine takes the loop over, so the other lanes and the links go on.
 //
 // Waking a goroutine for each frame was simpler: see journal/wake-ups.md.
 
@@ -40,6 +43,8 @@ const (
 	burstCycles = 16
 	// A busy node that finds nothing to do so many times in a row goes to sleep.
 	emptyCycles = 3
+	// The loop is taken over when one of its own turns has lasted between once and twice this.
+	stuckAfter = 50 * time.Millisecond
 )
 
 // Links are a node's connections to its peers. Only the loop calls these.
@@ -57,6 +62,9 @@ type Loop struct {
 	clock Clock
 	lanes []*Lane
 	wake  chan struct{}
+	// ownTurn is odd while the goroutine that drives the loop is in a turn. That
+	// goroutine goes on driving only if it is the one to make it even again.
+	ownTurn atomic.Uint64
 }
 
 // NewLoop makes a loop with no lanes.
@@ -113,7 +121,27 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 			}
 		})
 	}
-	defer context.AfterFunc(ctx, p.rouse)()
+	var drivers sync.WaitGroup
+	defer drivers.Wait()
+	defer p.rouse()
+	drivers.Go(func() { p.drive(ctx, links) })
+	watch := time.NewTicker(stuckAfter)
+	defer watch.Stop()
+	for seen := uint64(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-watch.C:
+		}
+		if seen%2 == 1 && p.ownTurn.CompareAndSwap(seen, seen+1) {
+			drivers.Go(func() { p.drive(ctx, links) })
+		}
+		seen = p.ownTurn.Load()
+	}
+}
+
+// drive runs cycles until the context ends, or another goroutine has taken over.
+func (p *Loop) drive(ctx context.Context, links Links) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
@@ -127,7 +155,9 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 		case <-p.wake: // This cycle sees to it.
 		default:
 		}
-		if p.turnLanes() {
+		if busy, relieved := p.turnLanes(); relieved {
+			return
+		} else if busy {
 			empty = 0
 			pacedUntil = min(max(pacedUntil, start-burstCycles*2*cycle)+2*cycle, start+burstCycles*cycle)
 		}
@@ -148,8 +178,8 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 	}
 }
 
-// turnLanes reports whether any lane has work.
-func (p *Loop) turnLanes() (busy bool) {
+// turnLanes reports whether any lane has work, and whether the loop has been taken over.
+func (p *Loop) turnLanes() (busy, relieved bool) {
 	var own [8]*Lane
 	mine, left, now := own[:0], ownTurns, p.clock.Now()
 	for _, l := range p.lanes {
@@ -166,9 +196,16 @@ func (p *Loop) turnLanes() (busy bool) {
 		busy = true
 	}
 	for _, l := range mine {
+		l.away.Store(true)
+		turn := p.ownTurn.Add(1)
 		l.timedTurn()
+		l.away.Store(false)
+		if !p.ownTurn.CompareAndSwap(turn, turn+1) {
+			p.rouse()
+			return busy, true
+		}
 	}
-	return busy
+	return busy, false
 }
 
 func (l *Lane) due(now time.Duration) bool {

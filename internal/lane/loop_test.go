@@ -1,0 +1,129 @@
+package lane
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+type realClock struct{ start time.Time }
+
+func (c realClock) Now() time.Duration { return time.Since(c.start) }
+func (c realClock) Wall() time.Time    { return time.Now() }
+
+// links lets a test see the loop's flushes. The race detector checks that one goroutine at a time uses them.
+type links struct {
+	cycles int
+	queued atomic.Pointer[chan struct{}]
+}
+
+func (k *links) Poll()                   { k.cycles++ }
+func (*links) Readable() <-chan struct{} { return nil }
+
+func (k *links) Flush() {
+	k.cycles++
+	if sent := k.queued.Swap(nil); sent != nil {
+		close(*sent)
+	}
+}
+
+// send has a lane queue something, and returns a channel that is closed when that is flushed.
+func (k *links) send(from *Lane) <-chan struct{} {
+	sent := make(chan struct{})
+	from.Post(func() { k.queued.Store(&sent) })
+	return sent
+}
+
+// run starts a loop of two lanes, and returns a function that stops it.
+func run(t *testing.T, cost time.Duration) (a, b *Lane, k *links, stop func()) {
+	loop := NewLoop(realClock{time.Now()})
+	a, b, k = loop.NewLane(1, nil, func() {}), loop.NewLane(2, nil, func() {}), &links{}
+	a.cost = cost
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { loop.Run(ctx, k) })
+	t.Cleanup(running.Wait)
+	return a, b, k, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func await(t *testing.T, what string, done <-chan struct{}) {
+	t.Helper()
+	select {
+	case <-done:
+	case <-time.After(20 * time.Second):
+		t.Fatal("gave up waiting for " + what)
+	}
+}
+
+// eitherWay runs a test with a lane whose turns the loop takes, and with one that takes its own.
+func eitherWay(t *testing.T, test func(t *testing.T, cost time.Duration)) {
+	t.Run("short turns", func(t *testing.T) { test(t, 0) })
+	t.Run("long turns", func(t *testing.T) { test(t, time.Hour) })
+}
+
+// The race detector checks that they run one at a time.
+func TestARunningLaneLosesNoPostAndNoTimer(t *testing.T) {
+	eitherWay(t, func(t *testing.T, cost time.Duration) {
+		const posters, each = 4, 500
+		l, _, _, _ := run(t, cost)
+		left, done := posters*each, make(chan struct{})
+		count := func() {
+			if left--; left == 0 {
+				close(done)
+			}
+		}
+		for range posters {
+			go func() {
+				for i := range each {
+					l.Post(func() { l.After(time.Duration(i)*time.Microsecond, count) })
+				}
+			}()
+		}
+		await(t, "every timer", done)
+	})
+}
+
+func TestWhatATurnQueuesIsFlushedWithNoOtherWakeUp(t *testing.T) {
+	eitherWay(t, func(t *testing.T, cost time.Duration) {
+		l, _, k, _ := run(t, cost)
+		for range 500 {
+			await(t, "a flush", k.send(l))
+		}
+	})
+}
+
+func TestALaneThatIsNeverIdleStarvesNoOtherAndStops(t *testing.T) {
+	eitherWay(t, func(t *testing.T, cost time.Duration) {
+		busy, other, k, stop := run(t, cost)
+		var again func()
+		again = func() { busy.Post(again) }
+		again()
+		await(t, "the other lane's flush", k.send(other))
+		await(t, "its own flush", k.send(busy))
+		stop()
+	})
+}
+
+// Otherwise one stall of the engine would stop the node's beats, and it would pass for dead.
+func TestALaneThatIsStuckInATurnHoldsUpNoOther(t *testing.T) {
+	eitherWay(t, func(t *testing.T, cost time.Duration) {
+		stuck, other, k, _ := run(t, cost)
+		stalled, stall := make(chan struct{}), make(chan struct{})
+		resume := sync.OnceFunc(func() { close(stall) })
+		defer resume()
+		stuck.Post(func() {
+			close(stalled)
+			<-stall
+		})
+		await(t, "the stall", stalled)
+		await(t, "the other lane", k.send(other))
+		sent := k.send(stuck)
+		resume()
+		await(t, "the lane that was stuck", sent)
+	})
+}

@@ -178,10 +178,14 @@ func (e env) Rand() *rand.Rand                { return e.rng }
 func (e env) Log() *slog.Logger               { return slog.New(slog.DiscardHandler) }
 func (e env) After(d time.Duration, f func()) { e.after(d, f) }
 
-func (e env) Tell(to shard.Address, req *wire.Request) {
-	e.after(time.Millisecond, func() {
-		if a := e.nodes[to.Node-1].agent; a != nil {
-			a.Serve(shard.NewRequest(req, shard.Address{}, 0, nil))
+func (e env) Tell(to shard.Address, req *wire.Request) { e.tell(0, to, req) }
+
+func (n *fakeNode) Tell(to shard.Address, req *wire.Request) { n.tell(n.node.Id, to, req) }
+
+func (w *world) tell(from uint32, to shard.Address, req *wire.Request) {
+	w.after(time.Millisecond, func() {
+		if a := w.nodes[to.Node-1].agent; a != nil {
+			a.Serve(shard.NewRequest(req, shard.Address{Node: from}, 0, nil))
 		}
 	})
 }

@@ -35,6 +35,7 @@ var (
 	cycle = knob("X_CYCLE", 200*time.Microsecond)
 	// The loop takes turns itself for about this long in one cycle.
 	ownTurns    = knob("X_OWN", 100*time.Microsecond)
+	kick        = os.Getenv("X_KICK") != ""
 	helperFlush = os.Getenv("X_HFLUSH") != ""
 )
 
@@ -192,6 +193,9 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 		default:
 			l.away.Store(true)
 			l.handOff <- struct{}{}
+			if kick {
+				go func() {}()
+			}
 		}
 		busy = true
 	}

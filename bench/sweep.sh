@@ -6,11 +6,11 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 system=${1:-}
 go build -o bin/ledgerline ./cmd/ledgerline
-go build -C bench/peers -o ../../bin/peers .
+go build -C bench/peers -mod=mod -o ../../bin/peers . # its versions follow the main module's
 
 case $system in
 ledgerline) run=(bin/ledgerline bench sweep) rates=4000,12000,40000,70000,100000,140000 ;;
-postgres) run=(bin/peers postgres) rates=4000,12000,30000,50000,70000,90000 ;;
+postgres) run=(bin/peers postgres) rates=4000,12000,20000,30000,40000,50000 ;;
 cassandra-3) run=(bin/peers cassandra --nodes 3) rates=4000,8000,12000,16000,20000 ;;
 cassandra-6) run=(bin/peers cassandra --nodes 6) rates=2000,4000,6000,8000,12000 ;;
 *) echo "usage: $0 ledgerline|postgres|cassandra-3|cassandra-6 [FLAGS]" >&2 && exit 2 ;;

@@ -49,8 +49,8 @@ func postgresCommand() *cobra.Command {
 			return postgres.Start(ctx, g, cfg, timeout)
 		})
 	cmd.Flags().IntVar(&cfg.Readers, "readers", 32, "connections for lookups")
-	cmd.Flags().IntVar(&cfg.Writers, "writers", 192, "connections for writes")
-	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 200, "microseconds that a commit waits for others to share its sync")
+	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes")
+	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 500, "microseconds that a commit waits for others to share its sync")
 	cmd.Flags().IntVar(&cfg.Segments, "wal-segments", 192, "WAL segments to make ahead, of 16 MiB each")
 	return cmd
 }

@@ -67,6 +67,7 @@ type point struct {
 }
 
 // spread returns the lowest, median and highest of the runs, each judged by the worst of some columns.
+// Of two middle runs, the median is the better.
 func (p point) spread(columns ...int) (low, median, high float64) {
 	values := make([]float64, len(p.runs))
 	for i, run := range p.runs {
@@ -75,7 +76,7 @@ func (p point) spread(columns ...int) (low, median, high float64) {
 		}
 	}
 	slices.Sort(values)
-	return values[0], values[len(values)/2], values[len(values)-1]
+	return values[0], values[(len(values)-1)/2], values[len(values)-1]
 }
 
 func (p point) sum(column int) (sum float64) {

@@ -31,7 +31,8 @@ func (m *machine) appendChange(c *wire.Commit) {
 		m.run = binary.BigEndian.AppendUint64(m.run, m.state.LogEnd)
 	}
 	before := len(m.run)
-	m.run, m.runEnd = wire.Append(m.run, &wire.Run{Effects: c.Effects}), m.state.Lsn
+	m.change.Effects = c.Effects
+	m.run, m.runEnd = wire.Append(m.run, &m.change), m.state.Lsn
 	m.state.LogEnd += uint64(len(m.run) - before)
 }
 

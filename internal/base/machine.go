@@ -65,7 +65,12 @@ type machine struct {
 	run    []byte
 	runEnd uint64
 
-	key, value []byte // scratch
+	// Scratch, so that applying a command allocates little.
+	key, value []byte
+	decoded    wire.BaseCommand
+	stored     wire.Stored
+	outcome    wire.Result
+	change     wire.Run
 }
 
 // build is an index that this shard keeps.
@@ -100,8 +105,9 @@ func (m *machine) State() []byte {
 func (m *machine) Begin(term uint64) { m.state.Floor = &wire.Attempt{Term: term} }
 
 func (m *machine) Apply(data []byte) any {
-	var c wire.BaseCommand
-	wire.MustDecode(&c, data)
+	c := &m.decoded
+	*c = wire.BaseCommand{}
+	wire.MustDecode(c, data)
 	switch {
 	case c.Commit != nil:
 		if m.commit(c.Commit) {
@@ -141,16 +147,22 @@ func (m *machine) commit(c *wire.Commit) bool {
 		}
 		fallthrough
 	case wire.Commit_REPLACE:
-		m.set(m.recordKey(c.Key), &wire.Stored{Version: m.state.Lsn, Record: c.Record, Widths: c.Widths})
+		m.set(m.recordKey(c.Key), m.storedBy(c))
 	case wire.Commit_DELETE:
 		m.state.Rows--
 		m.space.Delete(m.recordKey(c.Key))
 	}
 	m.appendChange(c)
 	if len(c.Request) > 0 {
-		m.keepResult(c.Request, resultOf(c, m.state.Lsn))
+		m.keepResult(c.Request, m.resultOf(c))
 	}
 	return true
+}
+
+// storedBy returns the record of the commit that was just applied. It is valid until the next call.
+func (m *machine) storedBy(c *wire.Commit) *wire.Stored {
+	m.stored = wire.Stored{Version: m.state.Lsn, Record: c.Record, Widths: c.Widths}
+	return &m.stored
 }
 
 func (m *machine) define(table *api.Table) {

@@ -25,12 +25,13 @@ func requestOf(id, key []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(id)+8), id...), schema.Hash(key))
 }
 
-func resultOf(c *wire.Commit, lsn uint64) *wire.Result {
-	result := &wire.Result{Version: lsn, Refusal: c.Refusal}
+// resultOf returns the result of the commit that was just applied. It is valid until the next call.
+func (m *machine) resultOf(c *wire.Commit) *wire.Result {
+	m.outcome = wire.Result{Version: m.state.Lsn, Refusal: c.Refusal}
 	if c.ReturnRecord {
-		result.Record = c.Record
+		m.outcome.Record = c.Record
 	}
-	return result
+	return &m.outcome
 }
 
 func resultKey(dst []byte, epoch uint64, request []byte) []byte {

@@ -259,7 +259,7 @@ func (l *leader) decided(w *write, result any) {
 		w.req.Fail(c.Refusal)
 	default:
 		l.push(c.Effects)
-		l.answer(w, resultOf(c, l.state.Lsn))
+		l.answer(w, l.resultOf(c))
 	}
 	l.unlatch(w)
 }

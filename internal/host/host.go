@@ -161,10 +161,9 @@ func (h *Host) Receive(from uint32, data []byte) error {
 
 // distribute posts envelopes to their lanes, one post for each lane.
 func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
-	envelopes = h.answerConfirms(from, envelopes)
+	left := h.answerConfirms(from, envelopes)
 	for _, p := range h.ports {
-		mine := func(e *wire.Envelope) bool { return h.portOf(e.ToShard) == p }
-		if !slices.ContainsFunc(envelopes, mine) {
+		if !slices.ContainsFunc(left, p.takes) {
 			continue
 		}
 		if p.lane.Backlog() > maxBacklog {
@@ -172,8 +171,8 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 			continue
 		}
 		p.lane.Post(func() {
-			for _, e := range envelopes {
-				if mine(e) {
+			for _, e := range left {
+				if p.takes(e) {
 					p.receive(from, e)
 				}
 			}

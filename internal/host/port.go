@@ -121,6 +121,8 @@ func (p *port) flush() {
 	}
 }
 
+func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e.ToShard) == p }
+
 func (p *port) receive(from uint32, e *wire.Envelope) {
 	switch {
 	case e.GetRequest() != nil:

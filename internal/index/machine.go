@@ -66,7 +66,9 @@ type machine struct {
 	schema  *schema.Index
 	sources map[uint32]int // by shard id
 
-	key, value []byte // scratch
+	// Scratch, so that applying a command allocates little.
+	key, value []byte
+	decoded    wire.IndexCommand
 }
 
 // Open makes an index shard's machine.
@@ -96,8 +98,9 @@ func (m *machine) State() []byte {
 func (m *machine) Begin(uint64) {}
 
 func (m *machine) Apply(data []byte) any {
-	var c wire.IndexCommand
-	wire.MustDecode(&c, data)
+	c := &m.decoded
+	*c = wire.IndexCommand{}
+	wire.MustDecode(c, data)
 	switch source := int(c.Source); {
 	case c.Feed != nil:
 		return m.applyFeed(source, c.Feed)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/recent"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -18,6 +19,8 @@ type leader struct {
 	*machine
 	term      shard.Term
 	electedAt time.Duration
+
+	records *recent.Cache // by key, as they are stored
 
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
@@ -38,7 +41,7 @@ type leader struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		machine: m, term: term, electedAt: term.Now(),
+		machine: m, term: term, electedAt: term.Now(), records: recent.New(m.options.CacheBytes),
 		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
 		widths: map[uint32]map[string]uint32{}, scanning: map[uint32]bool{},
 		ageAt: term.Now() + time.Minute,

@@ -12,6 +12,7 @@
 //
 //	machine.go, changelog.go, results.go   the replicated state
 //	leader.go   reads, and upkeep
+//	records.go  the records that the leader last used, in memory
 //	write.go    a write, from latch to commit
 //	effects.go  what a write does to each index
 //	feed.go     shipping changes to index shards
@@ -46,6 +47,8 @@ type Options struct {
 	MaxLogBytes int64
 	// ChunkRows is how many records a backfill sends at a time.
 	ChunkRows int
+	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
+	CacheBytes int
 }
 
 type machine struct {
@@ -85,6 +88,7 @@ type build struct {
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 2048)
+	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastEffect: map[uint32]uint64{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
@@ -203,16 +207,6 @@ func (m *machine) build(id uint32) *build {
 		}
 	}
 	return nil
-}
-
-// read returns a record, whose version is 0 if it is absent.
-func (m *machine) read(key []byte) *wire.Stored {
-	stored := &wire.Stored{}
-	// Keys often rise with time, and the engine is as slow to miss as to find.
-	if bytes.Compare(key, m.state.LastKey) <= 0 {
-		wire.MustDecode(stored, m.space.Get(m.recordKey(key)))
-	}
-	return stored
 }
 
 // scanRecords visits the records from a key on. What it lends is valid only during the visit.

@@ -242,6 +242,7 @@ func (l *leader) decide(w *write) {
 
 func (l *leader) decided(w *write, result any) {
 	c, tookEffect := result.(*wire.Commit)
+	l.remember(c)
 	for _, f := range w.unmarked {
 		f.unmarked--
 	}

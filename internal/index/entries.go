@@ -45,10 +45,23 @@ func (m *machine) scanEntries(lo, hi []byte, descending bool, visit func(entry) 
 
 // entriesOf returns the entries of a unique value. Once the index is ready there is at most one.
 func (m *machine) entriesOf(value []byte) (entries []entry) {
+	if owner, cached := m.owners.Get(value); cached {
+		if version, n := binary.Uvarint(owner); n > 0 {
+			entries = []entry{{key: owner[n:], recordAt: len(value), version: version}}
+		}
+		return entries
+	}
 	m.scanEntries(value, keys.PrefixEnd(value), false, func(e entry) bool {
 		entries = append(entries, e)
 		return len(entries) < maxHoldersListed
 	})
+	switch len(entries) {
+	case 0:
+		m.owners.Set(value, nil)
+	case 1:
+		m.value = append(binary.AppendUvarint(m.value[:0], entries[0].version), entries[0].key...)
+		m.owners.Set(value, m.value)
+	}
 	return entries
 }
 
@@ -57,6 +70,9 @@ func (m *machine) entriesOf(value []byte) (entries []entry) {
 func (m *machine) applyEffect(source int, e *wire.Effect) {
 	if e.Op == wire.Effect_RELEASE || !m.covers(source) && m.newestVersion(source, e.Key) >= e.Version {
 		return
+	}
+	if m.unique() {
+		m.owners.Forget(e.Key[:e.RecordAt])
 	}
 	m.key = entryKey(m.key[:0], e.Key)
 	m.value = binary.AppendUvarint(m.value[:0], e.Version)

@@ -28,6 +28,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/recent"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -49,6 +50,8 @@ type Options struct {
 	HotRate int
 	// HeadBytes bounds what a leader keeps in memory of its values' first pages.
 	HeadBytes int
+	// CacheBytes bounds what a unique index keeps in memory of the values last asked for.
+	CacheBytes int
 }
 
 type machine struct {
@@ -59,6 +62,9 @@ type machine struct {
 	// Checkpoints[source], and besides those only chunks.
 	state   *wire.IndexState
 	intents intents
+	// By unique value, the version and key of its one entry, or nothing if it
+	// has none. Not replicated: it only saves reads.
+	owners *recent.Cache
 
 	// Nil until defined.
 	table   *api.Table
@@ -75,7 +81,8 @@ type machine struct {
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
 	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/4, defaultHotRate)
 	options.HeadBytes = cmp.Or(options.HeadBytes, 16<<20)
-	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}}
+	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
+	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes)}
 	wire.MustDecode(m.state, state)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}

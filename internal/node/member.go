@@ -138,9 +138,9 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	case api.Shard_CATALOG:
 		return catalog.Open(space, state, catalog.Options{AwayAfter: n.AwayAfter})
 	case api.Shard_BASE:
-		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes})
+		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, CacheBytes: budget.Cache(n.MemoryBytes)})
 	case api.Shard_INDEX:
-		return index.Open(id, space, state, index.Options{MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate})
+		return index.Open(id, space, state, index.Options{MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate, CacheBytes: budget.Cache(n.MemoryBytes)})
 	}
 	n.Fatal(fmt.Errorf("shard %d is of kind %d, which this version of Ledgerline does not know", id, kind))
 	return nil

@@ -1,0 +1,96 @@
+// Package recent keeps the values of the keys that were last used, within a bound.
+//
+// A read from the engine waits for memory a dozen times, and one from here twice.
+// It may forget any key, but never returns a value that a later Set has replaced.
+// It holds no pointers, so the garbage collector has nothing to follow.
+package recent
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// An item is the length of its key (4), that of its value (4), the key and the value.
+	headerBytes = 8
+	// Items lie in pages, so that a cache costs only what it holds, and is never copied to grow.
+	pageBytes = 8 << 10
+	// Larger items would push out too many others.
+	maxItemBytes = pageBytes / 4
+)
+
+// Cache is bounded by two generations: when the young one is full, the old one
+// goes. It is used by one goroutine.
+type Cache struct {
+	young, old generation
+	maxPages   int // of a generation
+}
+
+type generation struct {
+	// By the hash of the key. Of two keys with one hash, only the later is kept.
+	places map[uint64]place
+	// They are only appended to, since callers point into them.
+	pages [][]byte
+}
+
+type place struct{ page, at uint32 }
+
+// New makes a cache for about so many bytes of keys and values.
+func New(size int) *Cache {
+	return &Cache{young: generation{places: map[uint64]place{}}, maxPages: max(size/2/pageBytes, 1)}
+}
+
+// Get returns a key's value, which may be empty. It stays valid, and must not be changed.
+func (c *Cache) Get(key []byte) (value []byte, ok bool) {
+	hash := xxhash.Sum64(key)
+	if p, young := c.young.places[hash]; young {
+		return c.young.read(p, key)
+	}
+	if p, old := c.old.places[hash]; old {
+		if value, ok = c.old.read(p, key); ok {
+			c.Set(key, value)
+		}
+	}
+	return value, ok
+}
+
+// Set copies a key's value.
+func (c *Cache) Set(key, value []byte) {
+	size := headerBytes + len(key) + len(value)
+	if size > maxItemBytes {
+		c.Forget(key)
+		return
+	}
+	g := &c.young
+	if n := len(g.pages); n == 0 || len(g.pages[n-1])+size > pageBytes {
+		if n == c.maxPages {
+			c.old, *g = *g, generation{places: make(map[uint64]place, len(g.places))}
+		}
+		g.pages = append(g.pages, make([]byte, 0, pageBytes))
+	}
+	last := len(g.pages) - 1
+	page := g.pages[last]
+	g.places[xxhash.Sum64(key)] = place{uint32(last), uint32(len(page))}
+	page = binary.BigEndian.AppendUint32(page, uint32(len(key)))
+	page = binary.BigEndian.AppendUint32(page, uint32(len(value)))
+	g.pages[last] = append(append(page, key...), value...)
+}
+
+// Forget makes Get miss a key until it is Set.
+func (c *Cache) Forget(key []byte) {
+	hash := xxhash.Sum64(key)
+	delete(c.young.places, hash)
+	delete(c.old.places, hash)
+}
+
+func (g *generation) read(p place, key []byte) ([]byte, bool) {
+	item := g.pages[p.page][p.at:]
+	value := headerBytes + binary.BigEndian.Uint32(item)
+	end := value + binary.BigEndian.Uint32(item[4:])
+	if !bytes.Equal(item[headerBytes:value], key) {
+		return nil, false
+	}
+	return item[value:end:end], true
+}

@@ -31,7 +31,7 @@ type directCodec struct{ rpc.Codec }
 // Unmarshal gives each reply one copy of its own bytes, for its records to point
 // into. A caller who keeps a reply thus keeps nobody else's alive.
 func (directCodec) Unmarshal(parts mem.BufferSlice, v any) error {
-	buffer := parts.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := parts.MaterializeToBuffer(rpc.Buffers)
 	defer buffer.Free()
 	into := v.(*api.DirectReplies)
 	for data := buffer.ReadOnlyData(); len(data) > 0; {

@@ -25,7 +25,7 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	var err error
 	switch v := v.(type) {
 	case Batch:
-		return mem.BufferSlice{mem.NewBuffer(v.data, buffers)}, nil
+		return mem.BufferSlice{mem.NewBuffer(v.data, Buffers)}, nil
 	case interface{ MarshalVT() ([]byte, error) }:
 		data, err = v.MarshalVT()
 	case proto.Message:

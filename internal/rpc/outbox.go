@@ -3,8 +3,6 @@ package rpc
 import (
 	"sync"
 	"sync/atomic"
-
-	"google.golang.org/grpc/mem"
 )
 
 const (
@@ -12,8 +10,6 @@ const (
 	// A batch is larger than this only if it holds a single piece.
 	maxBatchBytes = 1 << 20
 )
-
-var buffers = mem.DefaultBufferPool()
 
 // Outbox queues the pieces that many goroutines have for one stream, and joins
 // those that pile up while the stream is busy. The pieces must make a message
@@ -35,12 +31,12 @@ type Batch struct{ data *[]byte }
 func (b Batch) Bytes() []byte { return *b.data }
 
 // Free gives the buffer back.
-func (b Batch) Free() { buffers.Put(b.data) }
+func (b Batch) Free() { Buffers.Put(b.data) }
 
 // NewOutbox returns an empty outbox, which holds no buffer.
 func NewOutbox() *Outbox { return &Outbox{ready: make(chan struct{}, 1)} }
 
-// Put queues a piece of the given size, which fill writes in place.
+// Put queues a piece of the given size, all of which fill must write.
 func (o *Outbox) Put(size int, fill func(piece []byte)) {
 	o.PutQuietly(size, fill)
 	o.Wake()
@@ -73,7 +69,7 @@ func (o *Outbox) extend(size int) []byte {
 	if used+size > cap(*b) {
 		larger := newBuffer(2 * (used + size))
 		*larger = append(*larger, *b...)
-		buffers.Put(b)
+		Buffers.Put(b)
 		b, o.batches[last] = larger, larger
 	}
 	*b = (*b)[:used+size]
@@ -81,7 +77,7 @@ func (o *Outbox) extend(size int) []byte {
 }
 
 func newBuffer(capacity int) *[]byte {
-	b := buffers.Get(capacity)
+	b := Buffers.Get(capacity)
 	*b = (*b)[:0]
 	return b
 }

@@ -16,8 +16,7 @@ import (
 // is never refused.
 
 const (
-	// A lane is behind if work waits this long for it, on average over a tick.
-	behindDelay = 4 * time.Millisecond
+	defaultShedAfter = 4 * time.Millisecond
 	// A hiccup is not overload: shedding begins after so many ticks in a row.
 	patienceTicks = 4
 	// The share that is shed, in thousandths: of writes up to shedAll, then of lookups.
@@ -34,6 +33,8 @@ const (
 
 // admission is one lane's judgement of its load. The atomic fields are used off the lane.
 type admission struct {
+	// A lane is behind if work waits this long for it, on average over a tick.
+	behindDelay time.Duration
 	behindTicks int
 	shed        atomic.Int32
 	open        atomic.Int32 // clients' requests that are not yet answered
@@ -43,11 +44,11 @@ type admission struct {
 // tick sheds faster the further behind the lane is, and relents steadily.
 func (a *admission) tick(delay time.Duration) {
 	shed := a.shed.Load()
-	if delay < behindDelay {
+	if delay < a.behindDelay {
 		a.behindTicks = 0
 		a.shed.Store(max(shed-shedStep, 0))
 	} else if a.behindTicks++; a.behindTicks >= patienceTicks || shed > 0 {
-		a.shed.Store(min(shed+shedStep*int32(min(delay/behindDelay, 4)), maxShed))
+		a.shed.Store(min(shed+shedStep*int32(min(delay/a.behindDelay, 4)), maxShed))
 	}
 }
 

@@ -52,7 +52,9 @@ type Config struct {
 	Network Network
 	// Silence is how long a peer may be unheard before it counts as down.
 	Silence time.Duration
-	Log     *slog.Logger
+	// ShedAfter is how long work may wait for a lane before writes are refused.
+	ShedAfter time.Duration
+	Log       *slog.Logger
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
 

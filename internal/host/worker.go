@@ -29,6 +29,7 @@ type status struct {
 
 func newWorker(h *Host) *worker {
 	w := &worker{}
+	w.admission.behindDelay = cmp.Or(h.cfg.ShedAfter, defaultShedAfter)
 	w.port = newPort(h, func() {
 		// Lookups first: what they send does not wait for the turn's writes.
 		w.replicas.StartConfirms()

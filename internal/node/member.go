@@ -85,7 +85,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	requests := metrics.NewRequests()
 	h := host.New(host.Config{
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine,
-		Open: n.openShard, Network: n.transport, Silence: n.Silence, Log: n.Log, Fatal: n.Fatal,
+		Open: n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },

@@ -13,6 +13,9 @@ import (
 type pending struct {
 	bytes  []byte
 	writes []write
+	// fresh are later writes, in the order made. Most replicas never read, and
+	// sorting many at once spares them fetching the others from memory for each.
+	fresh []write
 	// cleared are deleted ranges. They are older than any of the writes in them.
 	cleared []keyRange
 }
@@ -30,8 +33,25 @@ func (r keyRange) contains(key []byte) bool {
 func (p *pending) key(w write) []byte   { return p.bytes[w.start:w.value:w.value] }
 func (p *pending) value(w write) []byte { return p.bytes[w.value:w.end:w.end] }
 
+// settle moves the fresh writes to their places.
+func (p *pending) settle() {
+	for _, w := range p.fresh {
+		if i, found := p.place(p.key(w)); found {
+			p.writes[i] = w
+		} else {
+			p.writes = slices.Insert(p.writes, i, w)
+		}
+	}
+	p.fresh = p.fresh[:0]
+}
+
 // search returns the place of the first write at or after a key.
 func (p *pending) search(key []byte) (i int, found bool) {
+	p.settle()
+	return p.place(key)
+}
+
+func (p *pending) place(key []byte) (i int, found bool) {
 	i = sort.Search(len(p.writes), func(i int) bool { return bytes.Compare(p.key(p.writes[i]), key) >= 0 })
 	return i, i < len(p.writes) && bytes.Equal(p.key(p.writes[i]), key)
 }
@@ -49,12 +69,7 @@ func (p *pending) isCleared(key []byte) bool {
 func (p *pending) set(key, value []byte) {
 	start := uint32(len(p.bytes))
 	p.bytes = append(append(p.bytes, key...), value...)
-	w := write{start, start + uint32(len(key)), uint32(len(p.bytes))}
-	if i, found := p.search(key); found {
-		p.writes[i] = w
-	} else {
-		p.writes = slices.Insert(p.writes, i, w)
-	}
+	p.fresh = append(p.fresh, write{start, start + uint32(len(key)), uint32(len(p.bytes))})
 }
 
 func (p *pending) clear(r keyRange) {

@@ -118,6 +118,7 @@ func (s *space) Commit() {
 	if len(p.bytes) == 0 {
 		return
 	}
+	p.settle()
 	batch := s.engine.db.NewBatch()
 	for _, r := range p.cleared {
 		must(batch.DeleteRange(r.lower, r.upper, nil))

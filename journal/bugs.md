@@ -46,6 +46,13 @@ chunk overtook a change that was shown but not yet logged, so the race never too
 Known, and left: a filter that few rows pass reads on until its page is full. Over a large enough value it must run out of time at every try,
 since a page may not be short and so cannot hand back a cursor.
 
+A second review read the polling loop, and the reads that are confirmed in parallel. It found no way to a wrong answer, and these:
+
+| What was wrong | What holds it |
+|---|---|
+| The loop takes a lane's turn itself if its turns have been short. One that then blocked, as in a stall of the engine, stopped the other lanes, the links and the node's beats, so the node would pass for dead. Now another goroutine takes the loop over within 100 ms. | `lane`: `TestALaneThatIsStuckInATurnHoldsUpNoOther` |
+| Off Linux, a follower's answer to a confirm round was queued by the socket's goroutine, and nothing woke the loop to send it. On a quiet node each read would wait for the next tick. | `poller`: `TestEveryByteIsReadAndThenACycleEnds`, run on Linux with the portable file swapped in |
+
 ## Found by `ledgerline chaos` and the races on real processes
 
 | What was wrong | How it showed | The fix | What holds it |

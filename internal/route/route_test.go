@@ -23,6 +23,7 @@ type caller struct {
 	peers   map[uint32]liveness.Peer
 	asked   []uint32
 	id      uint64 // of the last call
+	last    *wire.Envelope
 	replies []*wire.Reply
 }
 
@@ -40,7 +41,9 @@ func (c *caller) Wall() time.Time                { return time.Time{} }
 func (c *caller) View() *topology.View           { return c.view }
 func (c *caller) Peer(node uint32) liveness.Peer { return c.peers[node] }
 
-func (c *caller) Send(node uint32, e *wire.Envelope) { c.asked, c.id = append(c.asked, node), e.Call }
+func (c *caller) Send(node uint32, e *wire.Envelope) {
+	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
+}
 
 func (c *caller) call() {
 	c.Call(0, shard, &wire.Request{}, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })

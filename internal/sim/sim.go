@@ -49,7 +49,7 @@ type Result struct {
 // Stats shows that schedules do what they are meant to.
 type Stats struct {
 	Time                                 time.Duration
-	Calls, Answered                      int
+	Calls, Answered, Attested            int
 	Faults, OldDisks                     int
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds                 int
@@ -58,7 +58,7 @@ type Stats struct {
 // Add sums up two runs.
 func (s *Stats) Add(t Stats) {
 	*s = Stats{
-		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Faults + t.Faults, s.OldDisks + t.OldDisks,
+		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds,
 	}

@@ -79,5 +79,18 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
 	t.leaders[number], t.term = p, max(t.term, number)
-	return w.Machine.Lead(term)
+	return counted{w.Machine.Lead(term), &p.stats}
+}
+
+// counted is a real leader whose attested reads are counted.
+type counted struct {
+	shard.Leader
+	stats *Stats
+}
+
+func (c counted) Serve(req *shard.Request) {
+	if req.Claim != nil {
+		c.stats.Attested++
+	}
+	c.Leader.Serve(req)
 }

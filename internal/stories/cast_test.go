@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -291,11 +292,14 @@ func (x build) bucket(match record.Doc, n int) *shardtest.Shard {
 func (x build) intents() uint64 { return x.shard().Report().Index.Intents }
 
 // query asks for merchant 1 unless it names another value.
-func (x build) query(q *api.QueryRequest) *call {
+func (x build) query(q *api.QueryRequest) *call { return x.queryAt(nil, q) }
+
+// queryAt goes to the leader of the value's first bucket, unless it is given another.
+func (x build) queryAt(to *shardtest.Shard, q *api.QueryRequest) *call {
 	if q.Match == nil {
 		q.Match = doc(`"merchant":1`)
 	}
-	return x.submit(x.bucket(q.Match, 0), &wire.Request{Op: &wire.Request_Query{Query: q}})
+	return x.submit(cmp.Or(to, x.bucket(q.Match, 0)), &wire.Request{Op: &wire.Request_Query{Query: q}})
 }
 
 func (x build) list(tokens ...string) *call { return x.query(&api.QueryRequest{Tokens: tokens}) }

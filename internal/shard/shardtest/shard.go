@@ -87,6 +87,13 @@ func (sh *Shard) Elect() {
 	sh.parked = nil
 }
 
+// Depose is Elect, and returns the shard as a client sees it who still submits to the old leader.
+func (sh *Shard) Depose() *Shard {
+	old := &Shard{ID: sh.ID, stage: sh.stage, leader: sh.leader}
+	sh.Elect()
+	return old
+}
+
 // Crash kills the leader. What it proposed and has not committed is lost.
 func (sh *Shard) Crash() {
 	sh.abandonProposals()

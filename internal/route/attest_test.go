@@ -1,0 +1,126 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const term = 5
+
+// newReader has begun a read, of a shard whose nodes are its neighbours.
+func newReader(t *testing.T) *caller {
+	c := newCaller(t)
+	c.Replied(1, c.id, &wire.Reply{})
+	c.replies = nil
+	for node := range uint32(3) {
+		c.peers[node+1] = liveness.Peer{Watched: true}
+	}
+	c.read()
+	c.hasAsked(2, 3, 1)
+	return c
+}
+
+func (c *caller) read() {
+	read := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{}}}
+	c.Call(0, shard, read, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
+}
+
+func (c *caller) claimedBy(node uint32, followers ...uint64) {
+	c.Claimed(node, c.id, &wire.Claim{Term: term, Followers: followers}, &wire.Reply{})
+}
+
+func (c *caller) attestedBy(replica, current uint64) {
+	c.Attested(c.id, &wire.Confirm{From: replica, Ack: true, Current: current})
+}
+
+func (c *caller) hasReplies(want int) {
+	c.t.Helper()
+	if len(c.replies) != want {
+		c.t.Fatalf("%d replies, want %d", len(c.replies), want)
+	}
+}
+
+func TestAClaimStandsOnceAMajorityKnowsNoLaterTerm(t *testing.T) {
+	c := newReader(t)
+	c.claimedBy(1, 2, 3)
+	c.hasReplies(0)
+	c.attestedBy(2, term+1)
+	c.hasReplies(0)
+	c.attestedBy(3, term)
+	c.hasReplies(1)
+	c.attestedBy(3, term)
+	c.claimedBy(1, 2, 3)
+	c.hasReplies(1)
+}
+
+func TestFollowersMayAnswerBeforeTheLeaderAndFromAnEarlierTerm(t *testing.T) {
+	c := newReader(t)
+	c.attestedBy(2, term-1)
+	c.hasReplies(0)
+	c.claimedBy(1, 2, 3)
+	c.hasReplies(1)
+}
+
+func TestOnlyTheClaimsOwnVotersCountAndEachOnce(t *testing.T) {
+	c := newReader(t)
+	c.claimedBy(1, 2, 4, 5) // In the middle of a move that the caller has not heard of.
+	c.attestedBy(2, term)
+	c.attestedBy(2, term)
+	c.attestedBy(3, term)
+	c.hasReplies(0)
+	c.attestedBy(4, term)
+	c.hasReplies(1)
+}
+
+func TestALoneVoterNeedsNobody(t *testing.T) {
+	c := newReader(t)
+	c.claimedBy(1)
+	c.hasReplies(1)
+}
+
+func TestAnAnswerToAnEarlierCallDoesNotCount(t *testing.T) {
+	c := newReader(t)
+	earlier := c.id
+	c.read()
+	c.Attested(earlier, &wire.Confirm{From: 2, Ack: true, Current: term})
+	c.claimedBy(1, 2, 3)
+	c.hasReplies(0)
+}
+
+func TestALeaderWhoseClaimIsNotBorneOutMustConfirmItself(t *testing.T) {
+	c := newReader(t)
+	first := c.last
+	c.claimedBy(1, 2, 3)
+	c.tickAt(attestWithin)
+	c.hasAsked(1)
+	if !first.Attested || c.last.Attested {
+		t.Fatal("only the first try may offer to attest, and its envelope must not change")
+	}
+	c.claimedBy(1, 2, 3)
+	c.hasReplies(0)
+	c.Replied(1, c.id, &wire.Reply{})
+	c.hasReplies(1)
+}
+
+func TestALateClaimIsNotTakenOnceTheCallHasMovedOn(t *testing.T) {
+	c := newReader(t)
+	c.attestedBy(2, term)
+	c.refusedBy(1, 3)
+	c.hasAsked(3)
+	c.claimedBy(1, 2, 3)
+	c.hasReplies(0)
+}
+
+func TestFollowersAreNotAskedUnlessAllAreLiveNeighbours(t *testing.T) {
+	for _, peer := range []liveness.Peer{{}, {Watched: true, Down: true}} {
+		c := newReader(t)
+		c.peers[3] = peer
+		c.read()
+		if c.hasAsked(1); c.last.Attested {
+			t.Error("the leader was told not to confirm itself")
+		}
+	}
+}

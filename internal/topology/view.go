@@ -5,6 +5,7 @@ package topology
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -117,6 +118,11 @@ func Build(t *api.Table, build uint32) *api.Index {
 
 // Locate returns the position of the range that holds a hash.
 func Locate(ranges []*api.Range, hash uint64) int {
+	// The catalog makes ranges of equal width, so a guess nearly always saves the search.
+	guess, _ := bits.Mul64(hash, uint64(len(ranges)))
+	if i := int(guess); i < len(ranges) && ranges[i].Start <= hash && (i+1 == len(ranges) || hash < ranges[i+1].Start) {
+		return i
+	}
 	return sort.Search(len(ranges), func(i int) bool { return ranges[i].Start > hash }) - 1
 }
 

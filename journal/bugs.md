@@ -21,9 +21,10 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | After all restarted and the leader was lost, a learner had the longest log. It set the voters' floor, but could not campaign. | A shard had no leader, 1 in 12,000. | A learner reports no log at the gate. | `TestSchedules` |
 | A node's old disk was from before it had a replica of the catalog. The catalog's gate waited for that replica, of which only the catalog could have told the node. | The catalog stayed down with every node up, 1 in 12,000. | A node whose catalog is too old to list a replica answers "nothing" for it. | `TestSchedules` |
 | Lag was read from the monotonic clock alone, which stops while a machine is suspended. Leases already allowed for that. | P5, 1 in 12,000. | Lag too goes by whichever clock has run further. | `TestSchedules` |
+| A replica of the catalog came back knowing only voters that had since been moved away and deleted. It waited for them, the new voters needed it, and only the catalog could have told it. | The catalog stayed down with enough nodes up, 2 in about 40,000. | While the catalog does not answer, agents ask each other for a newer copy. | `TestSchedules` |
 
 Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
-argued to be safe. The last five appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
+argued to be safe. The last six appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
 the short run in CI: only a long one holds them.
 
 ## Found by a hostile review

@@ -27,3 +27,14 @@ every row that its value had ever had.
   rates and assertions.
 - With the restart gate taken out, a minute of drawn faults passed. An old disk does harm only if the one other replica that
   knows better is away, which hardly happens by chance. The fault `forgetful-majority` now arranges it.
+
+**How sharp a run on real processes is.** We gave each of 22 planted bugs one minute of chaos on 4 nodes and 12 shards
+(`go test ./internal/sim -run Planted -planted-chaos 1`). It caught 10: ignored marks, ignored tokens, a lease forgotten at an
+election, no fence on attempts, no latch, a query that ignores a spread, ready too early, a retry applied twice, no check on
+read, and under-reported lag. With `forgetful-majority` it caught the missing restart gate too, in its third minute. It missed
+the rest, among them an acknowledgement before the sync (kill -9 loses nothing), a backfill without versions, claims that expire,
+and an unconfirmed read. So chaos shows that the whole program fits together, and narrow races rest on the simulation and the scripts.
+
+**A change log of a few kilobytes is no test of progress.** To see rebuilds under faults we ran 300 shards with 2 KiB and with
+8 KiB. That found a real bug, but the log then holds only seconds, and indexes fell off it about as fast as they were rebuilt, so all
+four runs failed for answering too little. With 20 shards and 16 KiB, indexes are rebuilt and the runs pass.

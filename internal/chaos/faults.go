@@ -37,7 +37,7 @@ var faults = []fault{
 // index-feed it is told to hold indexing back instead.
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
-	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-feed",
+	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-effects", "index-feed",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed",
 }
 

@@ -34,9 +34,7 @@ func knob(name string, d time.Duration) time.Duration {
 var (
 	cycle = knob("X_CYCLE", 200*time.Microsecond)
 	// The loop takes turns itself for about this long in one cycle.
-	ownTurns    = knob("X_OWN", 100*time.Microsecond)
-	kick        = os.Getenv("X_KICK") != ""
-	helperFlush = os.Getenv("X_HFLUSH") != ""
+	ownTurns = knob("X_OWN", 500*time.Microsecond)
 )
 
 const (
@@ -48,7 +46,7 @@ const (
 	stuckAfter = 50 * time.Millisecond
 )
 
-// Links are a node's connections to its peers. Only the loop calls these.
+// Links are a node's connections to its peers. Flush must be safe for concurrent use.
 type Links interface {
 	// Poll posts whatever has arrived, without waiting.
 	Poll()
@@ -106,15 +104,8 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 		defer close(l.handOff)
 		helpers.Go(func() {
 			for range l.handOff {
-				l.timedTurn()
-				for l.due(l.Now()) && ctx.Err() == nil {
-					if helperFlush {
-						links.Flush()
-					}
-					p.rouse()
+				for more := true; more; more = l.due(l.Now()) && ctx.Err() == nil {
 					l.timedTurn()
-				}
-				if helperFlush {
 					links.Flush()
 				}
 				l.away.Store(false)
@@ -193,9 +184,6 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 		default:
 			l.away.Store(true)
 			l.handOff <- struct{}{}
-			if kick {
-				go func() {}()
-			}
 		}
 		busy = true
 	}

@@ -54,6 +54,10 @@ A second review read the polling loop, and the reads that are confirmed in paral
 | The loop takes a lane's turn itself if its turns have been short. One that then blocked, as in a stall of the engine, stopped the other lanes, the links and the node's beats, so the node would pass for dead. Now another goroutine takes the loop over within 100 ms. | `lane`: `TestALaneThatIsStuckInATurnHoldsUpNoOther` |
 | Off Linux, a follower's answer to a confirm round was queued by the socket's goroutine, and nothing woke the loop to send it. On a quiet node each read would wait for the next tick. | `poller`: `TestEveryByteIsReadAndThenACycleEnds`, run on Linux with the portable file swapped in |
 
+It also found a gap in the simulation. A caller that took a claim with no follower's answer (planted `unattested-read`) broke no client's history
+in five minutes on four cores, since the very record has to change in that instant. Every read between shards is now held to the last change that its
+shard had pushed, and the 55th schedule caught it.
+
 ## Found by `ledgerline chaos` and the races on real processes
 
 | What was wrong | How it showed | The fix | What holds it |

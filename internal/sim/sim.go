@@ -10,7 +10,7 @@
 //
 // A schedule fails if
 //
-//   - a node panics, or replicas of a shard disagree (watch.go);
+//   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);
 //   - the clients' history breaks a promise (package check); or
 //   - after the faults end, the cluster does not settle: every shard led and
 //     replicated, every build ended, no intent left, each index equal to its table.

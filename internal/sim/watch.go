@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/index"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // truth is what any replica of one shard has ever done. It catches a fault in
@@ -20,6 +22,7 @@ type truth struct {
 	digests []uint64
 	leaders map[uint64]*process // by term
 	term    uint64              // the latest that had a leader
+	pushed  uint64              // the highest LSN that any leader has pushed
 }
 
 // watched is a real machine that is held to the truth. Its place in the log is
@@ -79,18 +82,57 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
 	t.leaders[number], t.term = p, max(t.term, number)
-	return counted{w.Machine.Lead(term), &p.stats}
+	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w}
 }
 
-// counted is a real leader whose attested reads are counted.
-type counted struct {
+func (w *watched) Follow(env shard.Env, req *shard.Request) bool {
+	return w.Machine.Follow(watchedEnv{env, w}, req)
+}
+
+// A stale read at a base shard reaches a client only if its very record has
+// changed, which is too rare to find. So every such read is held to the last
+// change that the shard had pushed to anybody.
+
+type watchedLeader struct {
 	shard.Leader
-	stats *Stats
+	*watched
 }
 
-func (c counted) Serve(req *shard.Request) {
+func (l watchedLeader) Serve(req *shard.Request) {
 	if req.Claim != nil {
-		c.stats.Attested++
+		l.process.stats.Attested++
 	}
-	c.Leader.Serve(req)
+	l.Leader.Serve(req)
+}
+
+type watchedEnv struct {
+	shard.Env
+	*watched
+}
+
+func (e watchedEnv) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	var pushed uint64
+	if t := e.process.truths[to]; t != nil {
+		pushed = t.pushed
+	}
+	e.Env.Call(to, req, timeout, func(reply *wire.Reply) {
+		if read := reply.GetRead(); read != nil && read.Lsn < pushed {
+			e.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was pushed", e.id, to, read.Lsn, pushed)
+		}
+		done(reply)
+	})
+}
+
+type watchedTerm struct {
+	shard.Term
+	*watched
+}
+
+func (t watchedTerm) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
+}
+
+func (t watchedTerm) Tell(to shard.Address, req *wire.Request) {
+	t.truth.pushed = max(t.truth.pushed, req.GetFeed().GetThrough())
+	t.Term.Tell(to, req)
 }

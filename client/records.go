@@ -66,7 +66,7 @@ func (c *Client) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryRe
 }
 
 func recordShard(table *api.Table, key []byte) target {
-	return target{shard: table.Ranges[topology.Locate(table.Ranges, schema.Hash(key))].Shard}
+	return target{shard: schema.RecordShard(table, key)}
 }
 
 // NewRequestID returns an id for a write: 0xFF, the time in microseconds, and

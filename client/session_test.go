@@ -42,7 +42,8 @@ func TestSessionNamesOnlyWhatItMust(t *testing.T) {
 	wantError(t, s.Add(ofOtherTable), nil)
 	wantError(t, s.Add(token.Encode(fakeCluster, fakeTable, 2, 1)), nil)
 	wantTokens(latest)
-	if all, _ := token.Merge(latest, ofOtherTable); s.Token() != all {
+	both := token.Token{Cluster: fakeCluster, Positions: []token.Position{{Table: fakeTable, Shard: 2, LSN: lsn}, {Table: 2, Shard: 9, LSN: 1}}}
+	if all := both.String(); s.Token() != all {
 		t.Errorf("the session's token is %s, want %s", s.Token(), all)
 	}
 

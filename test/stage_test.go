@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/chaos/workload"
 	"github.com/ledgerline/ledgerline/internal/history"
 	"github.com/ledgerline/ledgerline/internal/schema"
-	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
 type fields = history.Record
@@ -134,7 +133,7 @@ func (s *stage) leaderOf(id int64) (leader int) {
 		table := catalog.Tables[slices.IndexFunc(catalog.Tables, func(t *api.Table) bool { return t.Name == s.lab.Accounts })]
 		key, err := schema.ExactKey(table, fields{"id": id}.Encode())
 		s.must(err)
-		leader, err = s.lab.Leader(s.Context(), table.Ranges[topology.Locate(table.Ranges, schema.Hash(key))].Shard)
+		leader, err = s.lab.Leader(s.Context(), schema.RecordShard(table, key))
 		return err
 	})
 	return leader

@@ -30,8 +30,8 @@ type Config struct {
 	// Node has the node's id, and the addresses and zone that it has in this run.
 	Node *api.Node
 	Run  uint64
-	// Save stores the whole catalog, so that the node can start without it.
-	Save func(*api.Delta) error
+	// Save stores the whole catalog, so that the node can start without it. If it fails, it does not return.
+	Save func(*api.Delta)
 	// Traffic, if set, says how busy the node is.
 	Traffic func() *api.Traffic
 	// Expelled, if set, is called once if another store has taken this one's name.
@@ -161,14 +161,8 @@ func (a *agent) save() {
 		return
 	}
 	a.saving = true
-	var err error
-	a.env.Offload(func() { err = a.Save(view.Whole()) }, func() {
+	a.env.Offload(func() { a.Save(view.Whole()) }, func() {
 		a.saving, a.nextSave = false, a.env.Now()+saveInterval
-		if err != nil {
-			a.env.Log().Error("cannot save the catalog; will try again", "error", err)
-			a.nextSave += beatInterval
-			return
-		}
 		a.saved = view.Version
 		a.env.ViewSaved(view)
 	})

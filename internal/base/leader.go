@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/recent"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -135,7 +134,7 @@ func (l *leader) owns(key []byte, err error) *api.Error {
 	if err != nil {
 		return shard.AsError(err)
 	}
-	if ranges := l.table.Ranges; ranges[topology.Locate(ranges, schema.Hash(key))].Shard != l.id {
+	if schema.RecordShard(l.table, key) != l.id {
 		return api.Errorf(api.Error_INVALID, "the key does not belong to shard %d", l.id)
 	}
 	return nil

@@ -68,5 +68,5 @@ func (r *routes) lostValue(index *api.Index, compiled *schema.Index, v record.Va
 
 func (r *routes) lostRecord(table *api.Table, id int64) bool {
 	key, _ := schema.Key(table, record.Doc{}.With(table.Key[0], record.Int(id)))
-	return id != 0 && r.lost[table.Ranges[topology.Locate(table.Ranges, schema.Hash(key))].Shard]
+	return id != 0 && r.lost[schema.RecordShard(table, key)]
 }

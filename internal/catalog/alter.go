@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -101,7 +100,7 @@ func (l *leader) conclude(r *shard.Request, req *api.AlterRequest, outcome *wire
 
 func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOutcome) *api.Error {
 	if err := schema.CheckTable(c); err != nil {
-		return invalid(err)
+		return shard.AsError(err)
 	}
 	if t := l.ahead.TableNamed(c.Name); t != nil {
 		if !slices.Equal(t.Key, c.Key) || c.Shards != 0 && int(c.Shards) != len(t.Ranges) {
@@ -135,7 +134,7 @@ func (l *leader) createIndex(e *edit, c *api.CreateIndex) *api.Error {
 		return err
 	}
 	if err := schema.CheckIndex(t, c); err != nil {
-		return invalid(err)
+		return shard.AsError(err)
 	}
 	definition := c.Definition.CloneVT()
 	switch old := topology.IndexNamed(t, c.Name.Index); {
@@ -169,7 +168,7 @@ func (l *leader) dropIndex(e *edit, name *api.IndexName, subject *wire.AlterOutc
 		return err
 	}
 	state := api.Index_DROPPING
-	if kept(x) {
+	if active(x) {
 		state = api.Index_RETIRING
 	}
 	l.setState(e, t, x, state)
@@ -201,12 +200,4 @@ func findIndex(view *topology.View, name *api.IndexName) (*api.Table, *api.Index
 		return t, x, nil
 	}
 	return nil, nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index named %q", t.Name, name.GetIndex())
-}
-
-// invalid passes on a refusal by package schema.
-func invalid(err error) *api.Error {
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return refusal
-	}
-	return api.Errorf(api.Error_INVALID, "%v", err)
 }

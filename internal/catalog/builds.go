@@ -126,8 +126,8 @@ func (l *leader) setState(e *edit, t *api.Table, x *api.Index, state api.Index_S
 	return next
 }
 
-// kept reports whether a build is being fed, and is meant to go on.
-func kept(x *api.Index) bool { return x.State == api.Index_BUILDING || x.State == api.Index_READY }
+// active reports whether a build is being fed, and is meant to go on.
+func active(x *api.Index) bool { return x.State == api.Index_BUILDING || x.State == api.Index_READY }
 
 // logged reports whether every base shard has a leader, and has logged the
 // table at this version or a later one.

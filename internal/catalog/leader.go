@@ -125,7 +125,7 @@ func (l *leader) propose(change *wire.CatalogChange, applied func()) {
 	for _, o := range change.Outcomes {
 		l.unapplied[o.RequestId] = o
 	}
-	l.term.Propose(encode(change), func(any) {
+	l.term.Propose(wire.Encode(change), func(any) {
 		for _, o := range change.Outcomes {
 			delete(l.unapplied, o.RequestId)
 		}

@@ -109,7 +109,7 @@ func (m *machine) Begin(uint64) {}
 func (m *machine) Follow(shard.Env, *shard.Request) bool { return false }
 
 func (m *machine) State() []byte {
-	return encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded})
+	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded})
 }
 
 func (m *machine) Apply(command []byte) any {
@@ -118,7 +118,7 @@ func (m *machine) Apply(command []byte) any {
 	for _, o := range change.Outcomes {
 		slot := key(outcomeKey, uint32(m.recorded%maxOutcomes))
 		delete(m.outcomes, decode[wire.AlterOutcome](m.space.Get(slot)).RequestId)
-		m.space.Set(slot, encode(o))
+		m.space.Set(slot, wire.Encode(o))
 		m.outcomes[o.RequestId] = o
 		m.recorded++
 	}
@@ -150,7 +150,7 @@ func (m *machine) applyDelta(d *api.Delta) {
 
 func store[T object[T]](m *machine, kind byte, changed []T, removed []uint32) {
 	for _, o := range changed {
-		m.space.Set(key(kind, o.GetId()), encode(o))
+		m.space.Set(key(kind, o.GetId()), wire.Encode(o))
 		m.touches = append(m.touches, touch{m.view.Version, kind, o.GetId()})
 	}
 	for _, id := range removed {
@@ -203,34 +203,19 @@ func resolve[T any](ids []uint32, find func(uint32) *T) (found []*T, gone []uint
 
 func key(kind byte, id uint32) []byte { return binary.BigEndian.AppendUint32([]byte{kind}, id) }
 
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
-}
-
 // object is a node, a table, a shard or an API key.
 type object[T any] interface {
-	message
+	wire.Message
 	GetId() uint32
 	CloneVT() T
 }
 
-func encode(m message) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("catalog: cannot encode %T: %v", m, err))
-	}
-	return data
-}
-
-// decode reads what this package wrote, under the checksums of log and engine.
+// decode copies, since what it makes outlives the space's buffers.
 func decode[T any, P interface {
 	*T
-	message
+	UnmarshalVTUnsafe([]byte) error
 }](data []byte) P {
 	m := P(new(T))
-	if err := m.UnmarshalVT(data); err != nil {
-		panic(fmt.Sprintf("catalog: damaged %T: %v", m, err))
-	}
+	wire.MustDecode(m, slices.Clone(data))
 	return m
 }

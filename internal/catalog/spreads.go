@@ -127,12 +127,12 @@ func (l *leader) checkSpread(declared *api.DeclareSpread) (*api.Index, *api.Spre
 		return nil, nil, api.Errorf(api.Error_INVALID, "index %q is unique, and unique values are never spread", x.Name)
 	case declared.Width < 1 || declared.Width > x.Definition.Shards:
 		return nil, nil, api.Errorf(api.Error_INVALID, "the width must be from 1 to %d, the number of shards of index %q", x.Definition.Shards, x.Name)
-	case !kept(x):
+	case !active(x):
 		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q has no shards yet; try again in a moment", x.Name)
 	}
 	value, err := schema.NewIndex(t, x.Definition).Value(declared.Match)
 	if err != nil {
-		return nil, nil, invalid(err)
+		return nil, nil, shard.AsError(err)
 	}
 	return x, &api.Spread{Value: value, Width: declared.Width}, nil
 }

@@ -232,7 +232,7 @@ type fakeNode struct {
 func (n *fakeNode) start(run uint64) {
 	n.agent = agent.New(n, agent.Config{
 		Node: n.node, Run: run, Expelled: func() { n.expelled = true },
-		Save: func(d *api.Delta) error { n.saved = d; return nil },
+		Save: func(d *api.Delta) { n.saved = d },
 	})
 }
 
@@ -309,7 +309,7 @@ func (n *fakeNode) lead(s *api.Shard) (leader uint32, r *wire.Report) {
 	case api.Shard_BASE:
 		r.Base = &wire.BaseReport{TableVersion: t.Version, Rows: 100}
 	case api.Shard_INDEX:
-		r.Index = &wire.IndexReport{Covered: true, Retired: !kept(topology.Build(t, s.Build)), LagMs: new(uint32(10))}
+		r.Index = &wire.IndexReport{Covered: true, Retired: !active(topology.Build(t, s.Build)), LagMs: new(uint32(10))}
 	}
 	return leader, r
 }

@@ -146,11 +146,10 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	return nil
 }
 
-func (n *node) saveView(whole *api.Delta) error {
+func (n *node) saveView(whole *api.Delta) {
 	if err := n.folder.SaveView(whole); err != nil {
 		n.Fatal(fmt.Errorf("save the copy of the catalog: %w", err))
 	}
-	return nil
 }
 
 // dialSelf makes the client through which this node's unary and HTTP calls go.

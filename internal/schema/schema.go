@@ -37,6 +37,11 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
 // Hash places an encoded record key or index value. It never changes.
 func Hash(encoded []byte) uint64 { return xxhash.Sum64(encoded) }
 
+// RecordShard returns the base shard that holds an encoded key.
+func RecordShard(table *api.Table, key []byte) uint32 {
+	return table.Ranges[topology.Locate(table.Ranges, Hash(key))].Shard
+}
+
 // BucketShard returns the index shard that holds one bucket of a value.
 func BucketShard(ranges []*api.Range, value []byte, bucket int) uint32 {
 	return ranges[(topology.Locate(ranges, Hash(value))+bucket)%len(ranges)].Shard

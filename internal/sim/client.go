@@ -125,7 +125,7 @@ func (c *client) record(op *history.Op) {
 // write tries until it has a final answer, and passes on the reply, or nil.
 func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
 	table := c.view.TableNamed(req.Table)
-	shard := recordShard(table, must(schema.WriteKey(table, req)))
+	shard := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 	var try func(left int)
 	try = func(left int) {
 		c.call(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, func(call history.Call, reply *wire.Reply, err error) {
@@ -149,7 +149,7 @@ func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
 
 func (c *client) get(req *api.GetRequest, done func(*api.GetReply)) {
 	table := c.view.TableNamed(req.Table)
-	shard := recordShard(table, must(schema.ExactKey(table, req.Key)))
+	shard := schema.RecordShard(table, must(schema.ExactKey(table, req.Key)))
 	c.call(shard, &wire.Request{Op: &wire.Request_Get{Get: req}}, func(call history.Call, reply *wire.Reply, err error) {
 		c.record(history.Get(call, req, reply.GetGet(), err))
 		done(reply.GetGet())
@@ -232,10 +232,6 @@ func (c *client) alter(req *api.AlterRequest, done func()) {
 			done()
 		}
 	})
-}
-
-func recordShard(table *api.Table, key []byte) uint32 {
-	return table.Ranges[topology.Locate(table.Ranges, schema.Hash(key))].Shard
 }
 
 // must is for what fails only if the simulation itself is wrong.

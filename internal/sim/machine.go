@@ -116,10 +116,7 @@ func (m *machine) start(run uint64) {
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
-			return agent.New(env, agent.Config{Node: m.identity(), Run: run, Save: func(view *api.Delta) error {
-				d.view = view
-				return nil
-			}})
+			return agent.New(env, agent.Config{Node: m.identity(), Run: run, Save: func(view *api.Delta) { d.view = view }})
 		},
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,

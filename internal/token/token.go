@@ -10,12 +10,10 @@
 package token
 
 import (
-	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
-	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -97,33 +95,4 @@ func Parse(text string) (Token, error) {
 
 func damaged() error {
 	return api.Errorf(api.Error_INVALID, "the token is damaged: pass it on exactly as a write returned it")
-}
-
-// Merge returns one token that stands for all the given ones: it has the
-// highest LSN of each shard. The empty string stands for no token.
-func Merge(texts ...string) (string, error) {
-	var all Token
-	for _, text := range texts {
-		if text == "" {
-			continue
-		}
-		t, err := Parse(text)
-		if err != nil {
-			return "", err
-		}
-		if all.Positions != nil && t.Cluster != all.Cluster {
-			return "", api.Errorf(api.Error_INVALID, "the tokens are from different clusters")
-		}
-		all = Token{t.Cluster, append(all.Positions, t.Positions...)}
-	}
-	if all.Positions == nil {
-		return "", nil
-	}
-	slices.SortFunc(all.Positions, func(a, b Position) int {
-		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.LSN, a.LSN))
-	})
-	all.Positions = slices.CompactFunc(all.Positions, func(a, b Position) bool {
-		return a.Table == b.Table && a.Shard == b.Shard
-	})
-	return all.String(), nil
 }

@@ -68,7 +68,7 @@ func (s *step) checkEntries(ctx context.Context) error {
 	}
 	s.reply.Checked, s.reply.Cursor = uint32(len(found.Entries)), found.Next
 	sourceOf := func(e *wire.Digest) uint32 {
-		return s.table.Ranges[topology.Locate(s.table.Ranges, schema.Hash(recordKey(e)))].Shard
+		return schema.RecordShard(s.table, recordKey(e))
 	}
 	return eachGroup(ctx, found.Entries, sourceOf, func(ctx context.Context, source uint32, entries []*wire.Digest) error {
 		records, err := s.readRecords(ctx, source, entries)

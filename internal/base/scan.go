@@ -30,6 +30,7 @@ const (
 // chunk is one step of a scan.
 type chunk struct {
 	build    *build
+	lsn      uint64 // when its first slice was read
 	progress *wire.Scan
 	entries  map[uint32][]*wire.Effect // by destination
 	rows     int
@@ -44,7 +45,7 @@ func (l *leader) startScans() {
 		}
 		l.scanning[b.Build] = true
 		l.term.Background(func(finish func()) {
-			l.readSlice(&chunk{build: b, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish})
+			l.readSlice(&chunk{build: b, lsn: l.state.Lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish})
 		})
 	}
 }
@@ -69,7 +70,7 @@ func (l *leader) readSlice(c *chunk) {
 		return
 	}
 	c.progress.Rows += uint64(c.rows)
-	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to]} }, func() {
+	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
 		failpoint.Hit("chunk-delivered")
 		if !atEnd {
 			l.logProgress(c)

@@ -16,7 +16,7 @@ import (
 // is never refused.
 
 const (
-	defaultShedAfter = 4 * time.Millisecond
+	defaultShedAfter = 8 * time.Millisecond
 	// A hiccup is not overload: shedding begins after so many ticks in a row.
 	patienceTicks = 4
 	// The share that is shed, in thousandths: of writes up to shedAll, then of lookups.

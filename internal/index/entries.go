@@ -65,12 +65,13 @@ func (m *machine) entriesOf(value []byte) (entries []entry) {
 	return entries
 }
 
-// applyEffect writes a change or a chunk's entry. Once a source is covered its
-// changes come in order and nothing else does, so they are written unread.
-func (m *machine) applyEffect(source int, e *wire.Effect) {
-	if e.Op == wire.Effect_RELEASE || !m.covers(source) && m.newestVersion(source, e.Key) >= e.Version {
+// applyEffect writes a change or a chunk's entry, unless something newer is
+// there. That takes a read only if something newer may be.
+func (m *machine) applyEffect(source int, e *wire.Effect, mayBeStale bool) {
+	if e.Op == wire.Effect_RELEASE || mayBeStale && m.newestVersion(source, e.Key) >= e.Version {
 		return
 	}
+	m.state.Newest[source] = max(m.state.Newest[source], e.Version)
 	if m.unique() {
 		m.owners.Forget(e.Key[:e.RecordAt])
 	}
@@ -104,8 +105,9 @@ func (m *machine) applyChunk(source int, chunk *wire.Chunk) {
 	if m.state.ScanEnds[source] != 0 {
 		return // It is late, and the tombstones that would judge it are gone.
 	}
+	overtaken := m.state.Newest[source] > chunk.Lsn
 	for _, e := range chunk.Entries {
-		m.applyEffect(source, e)
+		m.applyEffect(source, e, overtaken)
 	}
 	if chunk.Done {
 		m.state.ScanEnds[source] = chunk.Lsn + 1

@@ -39,7 +39,7 @@ func keyAt(value, n int) []byte { return fmt.Appendf(nil, "%04d%05d", value, n) 
 // change shows an effect, which stays in the intake until it is logged.
 func (m rig) change(op wire.Effect_Op, key []byte, size int) {
 	e := &wire.Effect{Op: op, Key: key, SortAt: 4, RecordAt: 4, Version: 1, Fields: bytes.Repeat([]byte{byte(size)}, size)}
-	m.plain.applyEffect(0, e)
+	m.plain.applyEffect(0, e, false)
 	m.heads.apply(e)
 	m.indexer.pending = append(m.indexer.pending, &piece{feed: &wire.Feed{Effects: []*wire.Effect{e}}})
 	m.indexer.taken++
@@ -48,7 +48,7 @@ func (m rig) change(op wire.Effect_Op, key []byte, size int) {
 func (m rig) logSome(rng *rand.Rand) {
 	x := m.indexer
 	for range rng.IntN(x.taken + 1) {
-		m.applyEffect(0, x.pending[0].feed.Effects[0])
+		m.applyEffect(0, x.pending[0].feed.Effects[0], false)
 		x.pending, x.taken = x.pending[1:], x.taken-1
 	}
 }

@@ -134,6 +134,7 @@ func (m *machine) define(table *api.Table) {
 	m.space.Set([]byte{tablePrefix}, wire.Encode(table))
 	s, n := m.state, len(table.Ranges)
 	s.Checkpoints, s.FloorTerms, s.FloorSequences, s.ScanEnds = make([]uint64, n), make([]uint64, n), make([]uint64, n), make([]uint64, n)
+	s.Newest = make([]uint64, n)
 	m.adopt(table)
 	for _, frozen := range m.index.Frozen {
 		if m.isFirstBucket(frozen.Value) {
@@ -171,7 +172,7 @@ func (m *machine) applyFeed(source int, feed *wire.Feed) bool {
 	}
 	for _, e := range feed.Effects {
 		if e.Version > s.Checkpoints[source] {
-			m.applyEffect(source, e)
+			m.applyEffect(source, e, e.Version < s.Newest[source])
 			m.intents.end(source, e)
 			s.Changes++
 		}

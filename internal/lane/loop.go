@@ -137,8 +137,10 @@ func (p *Loop) drive(ctx context.Context, links Links) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
-	runtime.LockOSThread() // For good: the thread is changed, and ends with this goroutine.
-	hurry()
+	if os.Getenv("X_PLAIN") == "" {
+		runtime.LockOSThread() // For good: the thread is changed, and ends with this goroutine.
+		hurry()
+	}
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()

@@ -519,7 +519,7 @@ type Chunk struct {
 	Entries []*Effect              `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Sent when every destination has every entry.
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
-	// With `done`: no chunk was read at a later LSN.
+	// The entries reflect every change up to here. With `done`: no chunk was read at a later LSN.
 	Lsn           uint64 `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

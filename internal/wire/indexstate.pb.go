@@ -140,7 +140,9 @@ type IndexState struct {
 	FloorTerms     []uint64 `protobuf:"varint,2,rep,packed,name=floor_terms,json=floorTerms,proto3" json:"floor_terms,omitempty"`
 	FloorSequences []uint64 `protobuf:"varint,3,rep,packed,name=floor_sequences,json=floorSequences,proto3" json:"floor_sequences,omitempty"`
 	// The LSN of the source's last chunk, plus one; 0 until its scan is done.
-	ScanEnds      []uint64        `protobuf:"varint,4,rep,packed,name=scan_ends,json=scanEnds,proto3" json:"scan_ends,omitempty"`
+	ScanEnds []uint64 `protobuf:"varint,4,rep,packed,name=scan_ends,json=scanEnds,proto3" json:"scan_ends,omitempty"`
+	// No entry or tombstone from the source has a higher version.
+	Newest        []uint64        `protobuf:"varint,11,rep,packed,name=newest,proto3" json:"newest,omitempty"`
 	Intents       []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	Spreads       []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	Validated     bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
@@ -209,6 +211,13 @@ func (x *IndexState) GetScanEnds() []uint64 {
 	return nil
 }
 
+func (x *IndexState) GetNewest() []uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
 func (x *IndexState) GetIntents() []*IndexCommand {
 	if x != nil {
 		return x.Intents
@@ -265,14 +274,15 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x06spread\x18\x06 \x01(\v2\x15.ledgerline.v1.SpreadR\x06spread\x12\x1c\n" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
-	"\aretired\x18\t \x01(\bR\aretired\"\xe5\x02\n" +
+	"\aretired\x18\t \x01(\bR\aretired\"\xfd\x02\n" +
 	"\n" +
 	"IndexState\x12 \n" +
 	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\x12\x1f\n" +
 	"\vfloor_terms\x18\x02 \x03(\x04R\n" +
 	"floorTerms\x12'\n" +
 	"\x0ffloor_sequences\x18\x03 \x03(\x04R\x0efloorSequences\x12\x1b\n" +
-	"\tscan_ends\x18\x04 \x03(\x04R\bscanEnds\x127\n" +
+	"\tscan_ends\x18\x04 \x03(\x04R\bscanEnds\x12\x16\n" +
+	"\x06newest\x18\v \x03(\x04R\x06newest\x127\n" +
 	"\aintents\x18\x05 \x03(\v2\x1d.ledgerline.wire.IndexCommandR\aintents\x12/\n" +
 	"\aspreads\x18\x06 \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x1c\n" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +

@@ -86,9 +86,10 @@ func (s *site) turns() {
 }
 
 func (s *site) settle() {
-	for synced, err := true, error(nil); synced; s.check(err) {
-		s.turns()
-		synced, err = s.cfg.Logs.Sync()
+	s.turns()
+	synced, err := s.cfg.Logs.Sync()
+	if s.check(err); synced {
+		s.settle()
 	}
 }
 

@@ -13,17 +13,16 @@ type realClock struct{ start time.Time }
 func (c realClock) Now() time.Duration { return time.Since(c.start) }
 func (c realClock) Wall() time.Time    { return time.Now() }
 
-// links lets a test see the loop's flushes. The race detector checks that one goroutine at a time uses them.
+// links lets a test see the loop's flushes. The race detector checks that one goroutine at a time polls.
 type links struct {
-	cycles int
+	polls  int
 	queued atomic.Pointer[chan struct{}]
 }
 
-func (k *links) Poll()                   { k.cycles++ }
+func (k *links) Poll()                   { k.polls++ }
 func (*links) Readable() <-chan struct{} { return nil }
 
 func (k *links) Flush() {
-	k.cycles++
 	if sent := k.queued.Swap(nil); sent != nil {
 		close(*sent)
 	}

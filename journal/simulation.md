@@ -6,7 +6,7 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 **Choices.**
 
 - *The real host, not a model of Raft under the real machines.* It costs about 90 ms of one core for each schedule of some twelve
-  simulated seconds, spread evenly over the product's own code. Ten of the first thirteen bugs were below the machines.
+  simulated seconds, spread evenly over the product's own code. Nine of the first thirteen bugs were in replication, below the machines.
 - *Each schedule draws a few kinds of fault, and its own sizes and delays.* Durations are drawn evenly over eight powers of two.
 - *Replicas are compared as they apply,* besides the check of the clients' history. A lost command shows at the next election, even
   if no client would have read it.
@@ -14,18 +14,19 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 - *One disk is lost in a schedule at most,* and an old one is not put back while a running peer has heard nothing later than the
   copy. That is a little more than the window which the design admits to: a stale witness overruled by a better one is left to the model.
 
-**Planted bugs** (`./test.sh planted`) measure the schedules, and changed them three times.
+**Planted bugs** (`./test.sh planted`) measure the schedules, and changed them four times.
 
 | Planted bug | First seed that caught it | What was changed | Afterwards |
 |---|---|---|---|
 | A backfill without versions | 8,104 | A fault is aimed at a build that has just begun. | 86 |
 | A frozen witness vouches | none in 20,000 | A thawed node read all that it had missed, and so knew better. Now that is lost half the time. | 184 |
+| A token is lost in a refill | none in 8 minutes of a busy machine | Some clients move the same few orders about, and ask for filtered pages. | 169 |
 | A floor outlives its store | 5,867 | Machines are lost during restarts and moves. | 68 |
 
 The last change also found five real bugs in the next 12,000 schedules, after 8,000 had passed.
 
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
-being handed over or a link was still stalled, and chose a dead node five times running. Each correction was reviewed by the author of the checker.
+being handed over or a link was still stalled, and chose a dead node five times running.
 
 **What it does not cover.** Pebble, the transport, the real client, data races, torn writes, a full disk, clocks that run at different
 rates, and anything that needs many records or more than six nodes. Those are left to `ledgerline chaos` and the packages' own tests.

@@ -24,6 +24,8 @@ const (
 
 type fields = history.Record
 
+var cheapOrders = []*api.Condition{{Field: "amount", Op: api.Condition_LT, Value: history.EncodeValue(int64(60))}}
+
 // shopIndex is one of the workload's indexes.
 type shopIndex struct {
 	history.Index
@@ -117,6 +119,7 @@ func (l *workload) start(within time.Duration) {
 	}
 	maybe(70, func() { l.createIndex(l.byCustomer) })
 	maybe(50, func() { l.createIndex(l.byHandle) })
+	maybe(30, l.jostle)
 	maybe(50, func() { l.spread(l.open) })
 	maybe(30, func() { l.spread(l.open) })
 	maybe(30, func() { l.spread(l.byCustomer) })
@@ -214,12 +217,16 @@ func (l *workload) userWrite() *api.WriteRequest {
 	return l.anyWrite(users, fields{"email": l.anyValue(l.byEmail), "handle": l.anyValue(l.byHandle)}, "email", "handle", "nothing")
 }
 
-// writeOrder often looks for its own write at once, with its token.
-func (l *workload) writeOrder(c *client, done func()) {
-	order := fields{
+func (l *workload) anyOrder() fields {
+	return fields{
 		"merchant": l.anyValue(l.open), "customer": l.anyValue(l.byCustomer), "created": l.rand.Int64N(instants),
 		"status": oneOf(l.schedule, "open", "open", "closed"), "amount": l.rand.Int64N(100),
 	}
+}
+
+// writeOrder often looks for its own write at once, with its token.
+func (l *workload) writeOrder(c *client, done func()) {
+	order := l.anyOrder()
 	c.write(l.anyWrite(orders, order, "status", "status", "status", "amount", "amount", "created", "merchant", "customer"), func(reply *api.WriteReply) {
 		if reply == nil {
 			done()
@@ -240,6 +247,31 @@ func (l *workload) writeOrder(c *client, done func()) {
 		}
 		c.walk(req, 1, done)
 	})
+}
+
+// jostle has some clients move the same few orders about without a pause, each
+// looking for its own in a page that takes several rounds to fill.
+func (l *workload) jostle() {
+	var move func(c *client, left int)
+	move = func(c *client, left int) {
+		if left == 0 {
+			l.running--
+			return
+		}
+		order, match := l.anyOrder(), l.open.value(0)
+		order["merchant"], order["status"] = match["merchant"], "open"
+		c.write(l.newWrite(api.WriteRequest_PUT, orders, fields{"id": l.rand.Int64N(3)}, order), func(reply *api.WriteReply) {
+			req := l.search(l.open, match)
+			if req.Limit, req.Filter = 2, cheapOrders; reply != nil {
+				req.Tokens = append(req.Tokens, reply.Token)
+			}
+			c.walk(req, 1, func() { move(c, left-1) })
+		})
+	}
+	for i := range 4 {
+		l.running++
+		move(l.newClient(fmt.Sprint("j", i)), 8)
+	}
 }
 
 // readThenWrite reads a record, and sometimes writes it on the condition that it is unchanged.
@@ -271,7 +303,7 @@ func (l *workload) search(x *shopIndex, match fields) *api.QueryRequest {
 	}
 	req.Lower, req.Upper = bound(), bound()
 	if l.chance(10) {
-		req.Filter = []*api.Condition{{Field: "amount", Op: api.Condition_LT, Value: history.EncodeValue(int64(60))}}
+		req.Filter = cheapOrders
 	}
 	for _, t := range l.tokens {
 		if l.chance(15) {

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -24,20 +23,12 @@ import (
 //
 // Waking a goroutine for each frame was simpler: see journal/wake-ups.md.
 
-func knob(name string, d time.Duration) time.Duration {
-	if v, err := time.ParseDuration(os.Getenv(name)); err == nil {
-		return v
-	}
-	return d
-}
-
-var (
-	cycle = knob("X_CYCLE", 200*time.Microsecond)
-	// The loop takes turns itself for about this long in one cycle.
-	ownTurns = knob("X_OWN", 500*time.Microsecond)
-)
-
 const (
+	// A busy node starts a cycle at most this often. Twice as long saves about an
+	// eighth of its CPU, and adds to every hop of a lookup.
+	cycle = 100 * time.Microsecond
+	// The loop takes turns itself for about this long in one cycle.
+	ownTurns = 300 * time.Microsecond
 	// A node is busy once so many cycles have come at over half of the full pace.
 	burstCycles = 16
 	// A busy node that finds nothing to do so many times in a row goes to sleep.
@@ -137,10 +128,8 @@ func (p *Loop) drive(ctx context.Context, links Links) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
-	if os.Getenv("X_PLAIN") == "" {
-		runtime.LockOSThread() // For good: the thread is changed, and ends with this goroutine.
-		hurry()
-	}
+	runtime.LockOSThread() // For good: the thread is changed, and ends with this goroutine.
+	hurry()
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()

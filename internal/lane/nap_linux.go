@@ -19,7 +19,7 @@ func nap(d time.Duration) {
 // no more CPU by that, but on waking it goes ahead of threads that run for long.
 func hurry() {
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
-		attr.Runtime, attr.Flags = uint64(knob("X_SLICE", 300*time.Microsecond)), unix.SCHED_FLAG_RESET_ON_FORK
+		attr.Runtime, attr.Flags = uint64(ownTurns), unix.SCHED_FLAG_RESET_ON_FORK
 		_ = unix.SchedSetAttr(0, attr, 0) // It is only advice.
 	}
 }

@@ -1,0 +1,21 @@
+# Never a row that has stopped matching: marks, or checks
+
+**The problem.** An index trails its table, so a page can hold an order that has just been closed. The design offers two cures, and we built both.
+
+- **Check on read** (the baseline, b7891e0): read each of a page's 50 rows at its base shard. That is about 46 confirmed reads for each page.
+- **Mark on write** (0c106eb): a close first places a mark on its entry, and a page checks only marked rows, under a lease.
+
+`baseline.md` has both on the same code. Marks are the default. A close pays a second replicated write, which doubles its median wait
+(5.8 ms against 2.8 for a create, at 24,000 a second), and if an index shard dies the closes bound for it wait up to 3 s, once.
+
+Checks stay for three reasons. They are what a pair falls back on when its lease lapses. `full` and filtered queries need the record anyway. And an index
+that is written much more than it is read can choose them (`check_on_read`).
+
+With a frozen node and marks, 0.35% of all operations in the next 10 s failed or took over 250 ms, and lookups that did not involve that node kept a p99 of
+5.9 ms (`ledgerline bench failover --capacity 40000`, 9 nodes). With checks, nearly every page involves every one of 9 nodes. We have not compared the two
+at 100 nodes.
+
+**The head of a value, in memory.** "Open orders" is a queue, and the engine steps over every deleted key until it compacts. Instead of tuning compaction,
+a leader keeps up to 128 rows at each end of the values that are queried, and updates them with every change (`index/heads.go`). A page from the engine
+costs about 35 µs even with nothing deleted. Deleted keys are now passed once, when a head is refilled. The cost is memory, which is bounded, and a cold start after
+each change of leader. The first version lost rows of ascending queries; a hostile review found that (`bugs.md`).

@@ -40,6 +40,9 @@ func Engine(memory int64) int64 { return memory * 2 / 5 }
 // Cache is what one shard may keep of its latest reads. A node leads up to about a hundred.
 func Cache(memory int64) int { return int(min(memory/2048, 2<<20)) }
 
+// Heads is what one index shard may keep of its first pages. A node leads far fewer of those.
+func Heads(memory int64) int { return 8 * Cache(memory) }
+
 // Log is how much Raft log to keep on disk. Its index takes a twelfth of that in memory.
 func Log(memory int64) int64 { return min(memory, 1<<30) }
 

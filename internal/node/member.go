@@ -140,7 +140,10 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	case api.Shard_BASE:
 		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, CacheBytes: budget.Cache(n.MemoryBytes)})
 	case api.Shard_INDEX:
-		return index.Open(id, space, state, index.Options{MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate, CacheBytes: budget.Cache(n.MemoryBytes)})
+		return index.Open(id, space, state, index.Options{
+			MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate,
+			CacheBytes: budget.Cache(n.MemoryBytes), HeadBytes: budget.Heads(n.MemoryBytes),
+		})
 	}
 	n.Fatal(fmt.Errorf("shard %d is of kind %d, which this version of Ledgerline does not know", id, kind))
 	return nil

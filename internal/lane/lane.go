@@ -1,6 +1,6 @@
 // Package lane is the event loop that a node's replicas run on.
 //
-// A node has about one lane for each core, and each replica belongs to one. A
+// A node has about one lane for two cores, and each replica belongs to one. A
 // lane works in turns: it runs everything that was posted, then the timers that
 // are due, then its owner's flush, which sends and stores what the turn produced.
 // So the busier a lane is, the larger its batches grow, with no delay added to

@@ -1,0 +1,34 @@
+# The journal
+
+One file for each decision: the problem, what we tried, what we chose, and where we were wrong. Most figures come from short runs on shared virtual
+machines, and each file says how far to trust its own.
+
+**Indexes**
+- [feeding-the-indexes](feeding-the-indexes.md): a fetch is also a subscription, and a change is shown before it is logged.
+- [marks-or-checks](marks-or-checks.md): mark a row when it leaves, and keep the ends of values in memory.
+- [hot-values-and-overload](hot-values-and-overload.md): spreading, back-pressure, pacing a backfill, and shedding.
+- [verifying-an-index](verifying-an-index.md): a difference is drift only if its record stood still.
+
+**The store**
+- [engine](engine.md): etcd's Raft under our own host, and Pebble.
+- [raft-log](raft-log.md): one log of our own for all of a node's replicas.
+- [storage-layout](storage-layout.md): a key space for each replica, and no second write-ahead log.
+- [commit-path](commit-path.md): the leader decides, and replicas only write.
+- [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in.
+- [founding](founding.md): a cluster is founded once.
+- [placement](placement.md): where replicas go, and how they move.
+- [documents-and-keys](documents-and-keys.md): records stay bytes, and all numbers have one key encoding.
+
+**Speed**
+- [baseline](baseline.md): the first working commit against the latest; marks against checks; what TLS costs.
+- [wake-ups](wake-ups.md): one polling loop for each node, and fewer hops for a lookup.
+- [transport](transport.md): plain frames between nodes, instead of gRPC.
+- [cpu-per-operation](cpu-per-operation.md): small caches and fewer allocations.
+- [client-failover](client-failover.md): the client judges nodes, not requests.
+- [scale](scale.md): hundreds of processes, and hundreds of machines.
+
+**Testing**
+- [bugs](bugs.md): every bug, how it was found, and the test that now holds it.
+- [checker](checker.md): checking a history from outside.
+- [simulation](simulation.md): the real code, from a seed.
+- [benchmark-generator](benchmark-generator.md): a generator that checks every answer.

@@ -36,6 +36,11 @@ func main() {
 		Short: "Plot p99 against load, and print the table",
 		Args:  cobra.ExactArgs(2),
 		RunE:  func(_ *cobra.Command, args []string) error { return chart.Draw(os.Stdout, args[0], args[1]) },
+	}, &cobra.Command{
+		Use:   "plot-scale DIR",
+		Short: "Plot the results from real machines",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(_ *cobra.Command, args []string) error { return chart.DrawScale(args[0]) },
 	})
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)

@@ -13,7 +13,7 @@ What grows is the 17,760 pairs of a base shard and an index shard, each refreshe
 |---|--:|--:|--:|
 | At first: six messages for each refresh | 5.1% | 5.3% | 63 MiB |
 | Routine fetches share a confirmation, at a phase of the wall clock for each node | 3.2% | 4.2% | 56 MiB |
-| A quiet connection is acknowledged every 8 frames, not every second | 2.9% | 3.4% | 59 MiB |
+| A quiet connection is acknowledged every 8 frames, not every second; writes bypass the runtime | 2.9% | 3.4% | 59 MiB |
 
 The phase also ends the burst in which a node sent all its fetches at once. The goal of 3% holds only for the median: the leader of
 an index shard took about 6%. These readings are older than the polling loop, and were not repeated.
@@ -47,7 +47,7 @@ We had expected the cost of an operation to be its work. On these machines it is
 | 300 | 126 ms | 16,000 | 139,000 of 200,000 | 460 |
 
 The goal was 1,100 a machine within the limits, and at 300 machines 80% of the figure at 30. The last column is far outside the limits, and is no ceiling
-either: the answers still rose with the rate offered, as batches grew. Right after 200,000 a second, a run at 8,000 was as good as before, and the audit found nothing.
+either: the answers still rose with the rate offered, as batches grew. Twelve seconds after 200,000 a second, a run at 8,000 was as good as before, and the audit found nothing.
 
 **The bottleneck is the 80 index leaders,** whose number does not grow with the cluster. Each hears from all its sources, and with one source on each
 machine no two messages share a packet. Machines busy, at the median, by their own accounts and with withheld time:
@@ -60,8 +60,8 @@ machine no two messages share a packet. Machines busy, at the median, by their o
 
 The catalog's leader also led an index shard, since placement weighs all other replicas alike. It was 35 to 69% busy at 8,000 a second, so its goal of half was not shown.
 
-**The hot merchant was not the first limit.** On 100 machines, uniform merchants gave 44,000 of 50,000 against 42,000. At 300 the busiest machines were the same
-ones idle and loaded. No merchant came near `--hot-rate`, which is set for a fast core. Spreading would not cure a merchant that is much read, for its first bucket
+**The hot merchant was not the first limit.** On 100 machines, uniform merchants gave 44,000 of 50,000 against 42,000. At 300 the busiest machines were largely the same
+ones idle and loaded. No merchant reached `--hot-rate`, which is set for a fast core. Spreading would not cure a merchant that is much read, for its first bucket
 still takes every query and then asks the others. With `status=open` over 19 buckets, its page took 297 ms at the median, against 11 for a merchant's.
 
 | Tried | | |

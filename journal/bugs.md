@@ -22,10 +22,11 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | A node's old disk was from before it had a replica of the catalog. The catalog's gate waited for that replica, of which only the catalog could have told the node. | The catalog stayed down with every node up, 1 in 12,000. | A node whose catalog is too old to list a replica answers "nothing" for it. | `TestSchedules` |
 | Lag was read from the monotonic clock alone, which stops while a machine is suspended. Leases already allowed for that. | P5, 1 in 12,000. | Lag too goes by whichever clock has run further. | `TestSchedules` |
 | A replica of the catalog came back knowing only voters that had since been moved away and deleted. It waited for them, the new voters needed it, and only the catalog could have told it. | The catalog stayed down with enough nodes up, 2 in about 40,000. | While the catalog does not answer, agents ask each other for a newer copy. | `TestSchedules` |
+| A witness whose machine had been suspended did not know of its pause, since its monotonic clock had stood still too. It vouched for an old disk, and a committed command was lost. | A leader lacked a command, 1 in 100,000. | A witness also compares its two clocks. | `TestAWitnessThatWasSuspendedDoesNotTestify` |
 
 Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
-argued to be safe. The last six appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
-the short run in CI: only a long one holds them.
+argued to be safe. The last seven appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
+the short run in CI: those without a test of their own are held only by a long one.
 
 ## Found by a hostile review
 

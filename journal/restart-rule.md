@@ -31,8 +31,8 @@ The rule itself is in `docs/design.md`, section 2, and in `internal/replica/gate
 | Scope | States |
 |---|---|
 | 2 terms, 2 further restarts (so all three nodes may be at the gate together) | 6.6 million |
-| 3 terms, 1 further restart | 16 million |
-| with witnesses: 2 terms, 1 further restart | 35 million |
+| 3 terms, 1 further restart | 18 million |
+| with witnesses: 2 terms, 1 further restart | 36 million |
 
 No acknowledged entry is lost, no term has two leaders, and (checked without witnesses) from every state somebody can win an
 election once all are back. Each of 15 rules, taken out alone, breaks one of these. The least obvious: a reported entry that was

@@ -51,10 +51,12 @@ func (k *keeper) start() {
 	k.serve = func(_ uint32, req *shard.Request) { k.agent.Serve(req) }
 	k.other = func(from uint32, e *wire.Envelope) {
 		if beat := e.GetBeat(); beat != nil {
+			k.monitor.CompareClocks(k.Now(), k.Wall())
 			k.monitor.Heard(from, beat, k.Now())
 		}
 	}
 	k.lane.Every(shard.TickInterval, func() {
+		k.monitor.CompareClocks(k.Now(), k.Wall())
 		k.monitor.Tick(k.Now())
 		k.router.Tick()
 		k.agent.Tick()

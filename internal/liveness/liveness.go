@@ -65,6 +65,7 @@ type Monitor struct {
 	run      uint64
 	silence  time.Duration
 	peers    []*watched // by node
+	started  time.Time  // by the wall clock, as it last seemed
 	lastTick time.Duration
 	lastBeat time.Duration
 	stopping bool

@@ -65,6 +65,16 @@ func (m *Monitor) raiseGeneration(now time.Duration) {
 	})
 }
 
+// CompareClocks must be called before Tick and Heard. It notices a pause that
+// they cannot: the monotonic clock stops while a machine is suspended.
+func (m *Monitor) CompareClocks(now time.Duration, wall time.Time) {
+	started := wall.Add(-now)
+	if gap := started.Sub(m.started); gap > breakAfter && !m.started.IsZero() {
+		m.broken(gap, now)
+	}
+	m.started = started
+}
+
 // broken forgets what a pause may have outdated. A peer that was down before it
 // cannot have been vouched for, and gone again, in less than objectionWait.
 func (m *Monitor) broken(gap, now time.Duration) {

@@ -67,3 +67,17 @@ func TestAWitnessThatWakesDoesNotSpeakOfTheRunBeforeLast(t *testing.T) {
 		t.Error("it vouches for a disk that it knows to be old")
 	}
 }
+
+func TestAWitnessThatWasSuspendedDoesNotTestify(t *testing.T) {
+	const peer = 2
+	var sent lastBeat
+	m, wall := New(&sent, 10, &wire.NodeMeta{}, DefaultSilence, 0), time.Unix(1e9, 0)
+	m.Watch([]uint32{peer}, 0)
+	m.CompareClocks(0, wall)
+	m.Heard(peer, &wire.Beat{Run: 20, Generation: 7}, 0)
+	m.CompareClocks(time.Millisecond, wall.Add(3*time.Second))
+	m.Heard(peer, &wire.Beat{Run: 21, Generation: 7}, time.Millisecond)
+	if sent.beat.WitnessedRun != 0 {
+		t.Error("it vouches for what it slept through")
+	}
+}

@@ -65,7 +65,7 @@ func drawFaults(dir string) error {
 		return err
 	}
 	f := newFigure("Faults at 8,000 a second on 300"+machinesNote,
-		"seconds. 10: power loss and a freeze. 25 to 77: a build. 55 to 70: a zone is cut off. 95: the catalog's leader is killed", "p99, ms; 60000 stands for errors")
+		"seconds. 10: power loss and a freeze. 25 to 77: a build.\n55 to 70: a zone is cut off. 95: the catalog's leader is killed.", "p99, ms; 60000 stands for errors")
 	f.Y.Scale, f.Y.Tick.Marker = plot.LogScale{}, ticks(30, 100, 300, 1000, 3000, 10_000, 60_000)
 	for _, kind := range []report.Kind{report.Login, report.List, report.Close} {
 		var points plotter.XYs
@@ -105,5 +105,6 @@ func (f *figure) add(name string, points plotter.XYs) {
 }
 
 func (f *figure) save(dir, name string) error {
+	f.X.Max *= 1.04 // Room for the last label.
 	return errors.Join(f.err, f.Save(24*vg.Centimeter, 12*vg.Centimeter, filepath.Join(dir, name)))
 }

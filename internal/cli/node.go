@@ -77,7 +77,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (0: the default)")
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (0: the default)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
-	f.IntVar(&cfg.HotRate, "hot-rate", 0, "new entries a second at which an index value is spread over more shards (default 8000)")
+	f.IntVar(&cfg.HotRate, "hot-rate", 0, "new entries a second at which an index value is spread over more shards (default 16000)")
 	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of text")

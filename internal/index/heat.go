@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// With the deletes that follow them, this many new entries a second take
-	// about half of one core on each replica.
-	defaultHotRate = 8000
+	// Spreading is for good, and multiplies the cost of the value's queries. So it
+	// waits for a rate that, with the deletes that follow, nearly fills a lane.
+	defaultHotRate = 16000
 	heatWindow     = 500 * time.Millisecond
 	// After a spread, the writers are given this long to hear of it.
 	heatCooldown = 2 * time.Second

@@ -80,6 +80,8 @@ type watched struct {
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
 	run         uint64
+	// When it last went down. Whoever went down by togetherUntil may have gone with it.
+	downAt, togetherUntil time.Duration
 	testimony
 }
 
@@ -116,7 +118,7 @@ func (m *Monitor) Tick(now time.Duration) {
 	})
 	for _, p := range m.peers {
 		if now-p.heardAt > m.silence {
-			m.setDown(p, true, now)
+			m.setSilent(p, true, now)
 		}
 	}
 	if now-m.lastBeat >= Interval*3/4 {
@@ -148,7 +150,7 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 		m.events.Changed(node, p.Peer)
 	}
 	m.witness(p, beat, now)
-	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
+	m.setSilent(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
 	if restarted {
 		m.beat(p, now)
 	}
@@ -202,12 +204,23 @@ func (m *Monitor) beat(p *watched, now time.Duration) {
 	m.events.Send(p.node, &wire.Beat{
 		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
-		WitnessedRun: seen.run, WitnessedGeneration: seen.generation,
+		WitnessedRun: seen.run, WitnessedGeneration: seen.generation, Unsure: seen.unsure,
 	})
+}
+
+// setSilent is setDown for what takes a while to notice, and longer for some peers than others.
+func (m *Monitor) setSilent(p *watched, down bool, now time.Duration) {
+	fell := down && !p.Down
+	if m.setDown(p, down, now); fell {
+		p.togetherUntil += 2 * m.silence
+	}
 }
 
 func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
 	if p.Down != down {
+		if down {
+			p.downAt, p.togetherUntil = now, now
+		}
 		p.Down, p.Since = down, now
 		m.events.Changed(p.node, p.Peer)
 	}

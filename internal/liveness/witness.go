@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -16,10 +17,12 @@ import (
 //     if it is itself paused or restarted, since it may then have missed some.
 //   - After a start, the disk is vouched for if some peer heard the disk's run up
 //     to the disk's generation, or the one before, and no peer heard further.
+//   - A peer that lost a second node along with this one, or since, does not
+//     vouch. It may be the one that was cut off, while those two went on.
 //
 // The window that this leaves: a copy made in the last two Intervals in which
 // any reachable witness heard the node. It does harm only if the shard's other
-// up-to-date replica is away at the same time.
+// up-to-date replica is away at the same time, and that witness had lost it earlier.
 
 const (
 	// A longer pause is a break in a witness's run: it may have hidden generations.
@@ -51,7 +54,10 @@ func (d *disk) stuck(now time.Duration) bool { return d.raising && now-d.raisedA
 // testimony is what this node can say of a peer.
 type testimony struct{ current, previous sighting }
 
-type sighting struct{ run, generation uint64 }
+type sighting struct {
+	run, generation uint64
+	unsure          bool
+}
 
 func (m *Monitor) raiseGeneration(now time.Duration) {
 	d := &m.disk
@@ -91,6 +97,7 @@ func (m *Monitor) witness(p *watched, beat *wire.Beat, now time.Duration) {
 	if now >= d.trustFrom && now-m.lastTick <= breakAfter {
 		if beat.Run != p.current.run {
 			p.previous, p.current = p.current, sighting{run: beat.Run}
+			p.previous.unsure = m.lostAnotherSince(p)
 		}
 		p.current.generation = max(p.current.generation, beat.Generation)
 	}
@@ -104,9 +111,16 @@ func (m *Monitor) witness(p *watched, beat *wire.Beat, now time.Duration) {
 	case beat.WitnessedRun != d.found.Run:
 		// This witness missed the disk's run, or the disk missed the witness's.
 		d.decided = heard == d.found.Generation
-	case d.found.Generation-heard <= 1 && d.vouchedAt == 0:
+	case d.found.Generation-heard <= 1 && d.vouchedAt == 0 && !beat.Unsure:
 		d.vouchedAt = now
 	}
+}
+
+// lostAnotherSince reports whether a peer that had been heard went down with p, or later.
+func (m *Monitor) lostAnotherSince(p *watched) bool {
+	return slices.ContainsFunc(m.peers, func(other *watched) bool {
+		return other != p && other.run != 0 && other.togetherUntil != 0 && other.togetherUntil >= p.downAt
+	})
 }
 
 func (m *Monitor) weighTestimony(now time.Duration) {

@@ -81,3 +81,29 @@ func TestAWitnessThatWasSuspendedDoesNotTestify(t *testing.T) {
 		t.Error("it vouches for what it slept through")
 	}
 }
+
+func TestAWitnessThatMayHaveBeenCutOffDoesNotVouch(t *testing.T) {
+	const peer, other = 2, 3
+	for otherLostAt, unsure := range map[time.Duration]bool{time.Second: false, 3*time.Second - Interval: true, 4 * time.Second: true} {
+		var sent lastBeat
+		m := New(&sent, 10, &wire.NodeMeta{}, DefaultSilence, 0)
+		m.Watch([]uint32{peer, other}, 0)
+		var now time.Duration
+		for ; now < 5*time.Second; now += Interval / 2 {
+			if now < 3*time.Second {
+				m.Heard(peer, &wire.Beat{Run: 20, Generation: 7, Hearing: true}, now)
+			}
+			if now < otherLostAt {
+				m.Heard(other, &wire.Beat{Run: 30, Hearing: true}, now)
+			}
+			m.Tick(now)
+		}
+		m.Heard(peer, &wire.Beat{Run: 22, Generation: 7}, now)
+
+		n := newNode()
+		n.live(time.Second, &wire.Beat{Run: 10, HeardRun: thisRun, WitnessedRun: diskRun, WitnessedGeneration: diskGeneration, Unsure: sent.beat.Unsure})
+		if sent.beat.WitnessedRun != 20 || n.vouched == unsure {
+			t.Errorf("with the other peer lost at %v, the witness says %v, and vouched is %t", otherLostAt, sent.beat, n.vouched)
+		}
+	}
+}

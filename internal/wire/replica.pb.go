@@ -1017,7 +1017,9 @@ type Beat struct {
 	// The run of the receiver that the sender last heard.
 	HeardRun uint64 `protobuf:"fixed64,7,opt,name=heard_run,json=heardRun,proto3" json:"heard_run,omitempty"`
 	// The sender is about to stop, and wants no leadership.
-	Stopping      bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The witness may have been cut off since, so it can object but not vouch.
+	Unsure        bool `protobuf:"varint,9,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1110,13 @@ func (x *Beat) GetStopping() bool {
 	return false
 }
 
+func (x *Beat) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
 var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
@@ -1193,7 +1202,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xfb\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\x93\x02\n" +
 	"\x04Beat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
@@ -1204,7 +1213,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\rwitnessed_run\x18\x05 \x01(\x06R\fwitnessedRun\x121\n" +
 	"\x14witnessed_generation\x18\x06 \x01(\x04R\x13witnessedGeneration\x12\x1b\n" +
 	"\theard_run\x18\a \x01(\x06R\bheardRun\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstoppingB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\bstopping\x18\b \x01(\bR\bstopping\x12\x16\n" +
+	"\x06unsure\x18\t \x01(\bR\x06unsureB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once

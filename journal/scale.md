@@ -25,7 +25,7 @@ which is ten times the idle traffic. Now at most 16 shards are doubted at a tick
 ## Twelve machines
 
 The checker passed through power loss (one, two zones, all), three kinds of partition, packet loss, slow disks, clocks that jumped by an
-hour, a replaced machine and an emptied disk: 732,742 calls, seed 1201.
+hour, a replaced machine and an emptied disk: 732,742 calls, seed 1201. It passed again after the work on speed: 506,020 calls, seed 1202.
 
 | At 4,000 a second; p99 over the next 10 s, in ms | `login` | `list` | `token_list` | Worst second | Uninvolved | Slowest token holder |
 |---|--:|--:|--:|--:|--:|--:|
@@ -82,7 +82,9 @@ still takes every query and then asks the others. With `status=open` over 19 buc
   counts that run as failed, since we had left a machine down and its audit could not start.
 
 **Adding machines.** 70 joined 30, and had their share of replicas and leaders after 12 s. 200 joined those 100, and had theirs after 18 s. Both were meant to happen under
-load, and both times our load had failed to start. So it is not shown here that growth under load raises capacity.
+load, and both times our load had failed to start. So we did it again, from 6 two-core machines to 12, at 15,000 a second. The new ones had their share after
+21 s, no request failed, and the worst second's p99 of `list` was 119 ms, against 25 to 37 before. **Capacity did not rise:** 60,000 of 60,000 were answered
+instead of 57,600, but 67,600 of 90,000 instead of 71,400. The nodes' CPU for an operation rose by 28 to 72%, as one would expect of smaller batches. We did not look for the bottleneck.
 
 **What to try next,** none of it built: fewer pairs, by a relay in each zone or a longer lease; machines of their own for index leaders; reads from followers; and a
 limit on a build as a whole.

@@ -80,7 +80,8 @@ type watched struct {
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
 	run         uint64
-	// When it last went down. Whoever went down by togetherUntil may have gone with it.
+	// When it last went down. If it fell silent, whoever went down by togetherUntil
+	// may be behind the same cut. A broken connection is no sign of one.
 	downAt, togetherUntil time.Duration
 	testimony
 }
@@ -212,14 +213,14 @@ func (m *Monitor) beat(p *watched, now time.Duration) {
 func (m *Monitor) setSilent(p *watched, down bool, now time.Duration) {
 	fell := down && !p.Down
 	if m.setDown(p, down, now); fell {
-		p.togetherUntil += 2 * m.silence
+		p.togetherUntil = now + 2*m.silence
 	}
 }
 
 func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
 	if p.Down != down {
 		if down {
-			p.downAt, p.togetherUntil = now, now
+			p.downAt = now
 		}
 		p.Down, p.Since = down, now
 		m.events.Changed(p.node, p.Peer)

@@ -17,12 +17,12 @@ import (
 //     if it is itself paused or restarted, since it may then have missed some.
 //   - After a start, the disk is vouched for if some peer heard the disk's run up
 //     to the disk's generation, or the one before, and no peer heard further.
-//   - A peer that lost a second node along with this one, or since, does not
-//     vouch. It may be the one that was cut off, while those two went on.
+//   - A peer to which a second node fell silent along with this one, or since,
+//     does not vouch. It may be the one that was cut off, while those two went on.
 //
 // The window that this leaves: a copy made in the last two Intervals in which
 // any reachable witness heard the node. It does harm only if the shard's other
-// up-to-date replica is away at the same time, and that witness had lost it earlier.
+// up-to-date replica is away at the same time, and that witness saw no sign of a cut.
 
 const (
 	// A longer pause is a break in a witness's run: it may have hidden generations.
@@ -116,7 +116,7 @@ func (m *Monitor) witness(p *watched, beat *wire.Beat, now time.Duration) {
 	}
 }
 
-// lostAnotherSince reports whether a peer that had been heard went down with p, or later.
+// lostAnotherSince reports whether a peer that had been heard fell silent as p went down, or later.
 func (m *Monitor) lostAnotherSince(p *watched) bool {
 	return slices.ContainsFunc(m.peers, func(other *watched) bool {
 		return other != p && other.run != 0 && other.togetherUntil != 0 && other.togetherUntil >= p.downAt

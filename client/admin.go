@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
 const (
@@ -70,7 +71,15 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 
 // IndexStatus returns an index with its progress, lag and spread values.
 func (c *Client) IndexStatus(ctx context.Context, req *api.IndexName) (*api.IndexStatusReply, error) {
-	return askFor(ctx, c, api.AdminClient.IndexStatus, req)
+	status, err := askFor(ctx, c, api.AdminClient.IndexStatus, req)
+	if status.GetIndex().GetState() == api.Index_READY {
+		// The copy follows now, or it would call the index unready if the catalog went down.
+		_ = c.resolve(ctx, c.deadline(ctx, time.Now()), func(view *topology.View) error {
+			_, _, err := c.readyIndex(view, req.Table, req.Index)
+			return err
+		})
+	}
+	return status, err
 }
 
 // Verify takes one step of `ledgerline index verify`.

@@ -3,6 +3,8 @@
 **The question.** What did the work on speed buy, since the first commit that did the whole job (b7891e0)? We ran that and 58f8504 in turn,
 three times each, with 9 nodes and the generator on one virtual machine of 32 AMD EPYC cores that ran nothing else.
 
+`bench/BASELINE` names ea302ca, two commits later, which is the first that builds as committed. It adds only the generated files and a fix to the restart gate.
+
 ```
 go generate ./api     # at b7891e0 only: it lacks four generated files, and does not build without them
 go build -o bin/ledgerline ./cmd/ledgerline

@@ -5,7 +5,7 @@
 - **Check on read** (the baseline, b7891e0): read each of a page's 50 rows at its base shard. That is about 46 confirmed reads for each page.
 - **Mark on write** (0c106eb): a close first places a mark on its entry, and a page checks only marked rows, under a lease.
 
-`baseline.md` has both on the same code. Marks are the default. A close pays a second replicated write, which doubles its median wait
+On the same code, a page's p99 is 3.5 ms with marks and 10.8 with checks at 10,000 operations a second, and 7.6 against 40 at 20,000 (`baseline.md`). Marks are the default. A close pays a second replicated write, which doubles its median wait
 (5.8 ms against 2.8 for a create, at 24,000 a second), and if an index shard dies the closes bound for it wait up to 3 s, once.
 
 Checks stay for three reasons. They are what a pair falls back on when its lease lapses. `full` and filtered queries need the record anyway. And an index

@@ -36,7 +36,7 @@ Leader leases would remove the round altogether. We did not build them: the desi
 **What is left.** We did not reach 100,000 a second within the limits, or 2 ms at 12,000. The nodes do serve 100,000 a second, at about 170 µs
 each, but with a p99 of 50 ms and more. `perf sched` at 45,000 a second shows why the tail comes so early: with a third of every CPU idle,
 2,000 times a second a thread that was ready waited over 1 ms behind a running one, and 370 times over 3 ms. This kernel packs threads onto busy
-CPUs and ticks at 250 Hz. A lookup passes about ten wake-ups, and most are now in gRPC, at the client and at the node.
+CPUs and ticks at 250 Hz. By our count a lookup passes about ten wake-ups, and most are now in gRPC, at the client and at the node.
 
 Next, in order: bring clients' streams into the loop (a framed protocol beside gRPC); let a lane take lookups between slices of its writes;
 have clients remember which record owns an email, which makes a repeated login one hop.

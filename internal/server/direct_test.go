@@ -54,7 +54,8 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
+// listenAndServe returns a server, and its addresses for gRPC and for HTTP.
+func listenAndServe(t *testing.T) (*Server, [2]string) {
 	log := slog.New(slog.DiscardHandler)
 	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log)
 	must(t, err)
@@ -67,14 +68,19 @@ func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
 	}
 	served := make(chan error)
 	go func() { served <- s.Serve(listeners[0], listeners[1]) }()
-	conn, err := grpc.NewClient(listeners[0].Addr().String(), grpc.WithTransportCredentials(rpc.Credentials(nil)),
-		grpc.WithStaticStreamWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpc.Codec{})))
-	must(t, err)
 	t.Cleanup(func() {
-		must(t, conn.Close())
 		s.Stop(context.Background())
 		must(t, <-served)
 	})
+	return s, [2]string{listeners[0].Addr().String(), listeners[1].Addr().String()}
+}
+
+func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
+	s, addresses := listenAndServe(t)
+	conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(rpc.Credentials(nil)),
+		grpc.WithStaticStreamWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpc.Codec{})))
+	must(t, err)
+	t.Cleanup(func() { must(t, conn.Close()) })
 	return s, conn
 }
 

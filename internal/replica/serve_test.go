@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lane"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// holder is a machine that takes every request and answers none.
+type holder struct{ shard.Machine }
+
+func (holder) Follow(shard.Env, *shard.Request) bool { return true }
+
+type stoppedClock struct{ lane.Clock }
+
+func (stoppedClock) Now() time.Duration { return 0 }
+
+func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
+	l := new(lane.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	r := &replica{set: NewSet(Site{Lane: l}), machine: holder{}}
+	ask := func() (refusal *api.Error) {
+		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
+		return refusal
+	}
+	for i := range maxOpen {
+		if err := ask(); err != nil {
+			t.Fatalf("request %d fits, but got %v", i, err)
+		}
+	}
+	if err := ask(); err.GetCode() != api.Error_OVERLOADED || err.GetRetryAfterMs() == 0 {
+		t.Fatalf("got %v, want overloaded and a time to wait", err)
+	}
+	for _, req := range r.followed[:maxOpen/4] {
+		req.Reply(&wire.Reply{})
+	}
+	if err := ask(); err != nil {
+		t.Errorf("there is room again, but got %v", err)
+	}
+}

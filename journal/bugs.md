@@ -67,7 +67,7 @@ shard had pushed, and the 55th schedule caught it.
 | The unique rebuild that was itself replaced (above). | P2: two accounts got one email, 67 ms after the catalog replaced the rebuild. Seed 202, with a change log of 2 KiB. | A script had found it minutes earlier. Reading its fix showed one more case: a rebuild that is covered, and replaced before it is ready, still granted claims while the first build might answer "not found". | `TestAUniqueRebuildThatIsReplacedJustBeforeItIsReadyGrantsNothing` |
 | A witness that was cut off missed a whole run of a node, and then vouched for a copy of its disk from the stop before that run. The one peer that knew better had restarted. The design admitted this as a narrow window, and the simulation steered around it, but one partition was enough to open it. | P1: acknowledged writes were lost, in 1 of the 20 runs that were meant to be the last (seed 2108). | A witness to which a second node fell silent along with this one, or since, does not vouch. So if two replicas lose power together and only one returns, the shard now waits for the other, or for `give-up`. A first version counted broken connections too, and `TestAMajorityThatForgotDeniesNothing` hung on it. The window is narrower, not shut: it remains for a cut of one link, one that resets connections, and one that takes the two at different times. | `TestAWitnessThatWasCutOffLetsNoOldDiskIn`, `TestAWitnessThatMayHaveBeenCutOffDoesNotVouch` |
 | A client that had waited for an index, and not yet queried it, said `index_not_ready` once the catalog was down. Its copy of the catalog was from before. | `TestAMajorityThatForgotDeniesNothing`, on a busy machine. | Learning that an index is ready refreshes the copy. | That test, though only when the timing is right |
-| **Open.** After old disks and a partition, one replica of an index shard never counted as healthy again. The shard served on the other two. No replica reported waiting at the gate, and no snapshot was sent. | The cluster did not settle: seed 4107 on `b750681`, with `--nodes 4 --shards 12 --rate 400` and mostly disk faults. Once in about 130 runs. | None yet: the cause is not known. | Nothing |
+| The witness again. When the cut healed, it heard the node for a moment, presumably by beats that had been held back, and took the next silence for a new absence in which nobody else was lost. It vouched for an old disk, and an index shard lost 34 committed entries. No answer was wrong, since an index fetches again, but the replica that had them could never follow. | The cluster did not settle (seed 4107, `b750681`), nor after a restart. The saved logs differed below a commit index. | A return for under 0.7 s does not end an absence. This mends a heuristic, and does not shut the window. Nothing yet reports a replica whose committed log differs from its leader's. | `TestBeatsThatACutHeldBackDoNotMakeAWitnessSure` |
 | A token query that was not current ended as `unavailable`, on a very busy machine. The shard gave up only 100 ms before its caller, so its reason presumably came too late. | `TestRaces`, once. | The margin is a fifth of the timeout, up to 500 ms. | `TestRaces`, "indexing is held back" |
 
 ## Found on real processes, by `test/durability`

@@ -219,7 +219,8 @@ func (m *Monitor) setSilent(p *watched, down bool, now time.Duration) {
 
 func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
 	if p.Down != down {
-		if down {
+		// Beats that a cut held back bring a peer up for a moment. That is still one absence.
+		if down && (p.downAt == 0 || now-p.Since > 2*m.silence) {
 			p.downAt = now
 		}
 		p.Down, p.Since = down, now

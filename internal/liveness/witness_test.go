@@ -107,3 +107,21 @@ func TestAWitnessThatMayHaveBeenCutOffDoesNotVouch(t *testing.T) {
 		}
 	}
 }
+
+func TestBeatsThatACutHeldBackDoNotMakeAWitnessSure(t *testing.T) {
+	const peer, other = 2, 3
+	var sent lastBeat
+	m := New(&sent, 10, &wire.NodeMeta{}, DefaultSilence, 0)
+	m.Heard(peer, &wire.Beat{Run: 20, Generation: 7, Hearing: true}, 0)
+	m.Heard(other, &wire.Beat{Run: 30, Hearing: true}, 0)
+	m.Watch([]uint32{peer, other}, 0)
+	var now time.Duration
+	for ; now < 5*time.Second; now += Interval / 2 {
+		m.Tick(now)
+	}
+	m.Heard(peer, &wire.Beat{Run: 20, Generation: 8, Hearing: true}, now)
+	m.Heard(peer, &wire.Beat{Run: 22, Generation: 8}, now)
+	if sent.beat.WitnessedRun != 20 || !sent.beat.Unsure {
+		t.Errorf("the witness says %v", sent.beat)
+	}
+}

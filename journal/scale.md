@@ -26,7 +26,7 @@ which is ten times the idle traffic. Now at most 16 shards are doubted at a tick
 
 The checker passed through power loss (one, two zones, all), three kinds of partition, packet loss, slow disks, clocks that jumped by an
 hour, a replaced machine and an emptied disk: 732,742 calls, seed 1201. It passed again after the work on speed: 506,020 calls, seed 1202.
-And after the last fixes: 399,153 calls, seed 1203. In that run our script failed to restart the machine with the emptied disk, and the audit waited until we did, two minutes later.
+And at 9336b6c, before the last fix to the witness: 399,153 calls, seed 1203. In that run our script failed to restart the machine with the emptied disk, and the audit waited until we did, two minutes later.
 
 | At 4,000 a second; p99 over the next 10 s, in ms | `login` | `list` | `token_list` | Worst second | Uninvolved | Slowest token holder |
 |---|--:|--:|--:|--:|--:|--:|

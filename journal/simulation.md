@@ -29,8 +29,8 @@ The last change also found five real bugs in the next 12,000 schedules, after 8,
 being handed over or a link was still stalled, and chose a dead node five times running.
 
 **The long run.** Seeds 1 to 100,000 took 16 minutes on 14 threads of a busy machine: 325 simulated hours, 52 million calls, 861,000 faults,
-23,000 old disks and 700,000 snapshots. One schedule failed, the last bug in `bugs.md`. With its fix that seed passes, and so do seeds 1 to 300;
-the long run has not been repeated since. All 26 planted bugs were caught, the slowest by seed 3,059.
+23,000 old disks and 700,000 snapshots. One schedule failed, the last bug in `bugs.md`. With its fix all 100,000 passed at adbb722,
+and the next 30,000 at b750681. All 26 planted bugs were caught, the slowest by seed 3,059.
 
 **What it does not cover.** Pebble, the transport, the real client, data races, torn writes, a full disk, clocks that run at different
 rates, and anything that needs many records or more than six nodes. Those are left to `ledgerline chaos` and the packages' own tests.

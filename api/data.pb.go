@@ -955,7 +955,10 @@ type QueryReply struct {
 	// Empty on the last page.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Absent if unknown.
-	LagMs         *uint32 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	LagMs *uint32 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	// For clients that route by themselves. If not 0 the value is much read, and its
+	// queries without tokens had better go to any of its buckets from 1 to this.
+	Relays        uint32 `protobuf:"varint,5,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1017,13 @@ func (x *QueryReply) GetCursor() string {
 func (x *QueryReply) GetLagMs() uint32 {
 	if x != nil && x.LagMs != nil {
 		return *x.LagMs
+	}
+	return 0
+}
+
+func (x *QueryReply) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
 	}
 	return 0
 }
@@ -1394,13 +1404,14 @@ const file_api_data_proto_rawDesc = "" +
 	"\x02LT\x10\x02\x12\x06\n" +
 	"\x02LE\x10\x03\x12\x06\n" +
 	"\x02GT\x10\x04\x12\x06\n" +
-	"\x02GE\x10\x05\"\x81\x01\n" +
+	"\x02GE\x10\x05\"\x99\x01\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x1a\n" +
-	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
+	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
+	"\x06relays\x18\x05 \x01(\rR\x06relaysB\t\n" +
 	"\a_lag_ms\"J\n" +
 	"\x0eDirectRequests\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\xc0\x02\n" +

@@ -307,6 +307,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	}
 	r := new(QueryReply)
 	r.Cursor = m.Cursor
+	r.Relays = m.Relays
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -789,6 +790,9 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 		return false
 	}
 	if p, q := this.LagMs, that.LagMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Relays != that.Relays {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1645,6 +1649,11 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LagMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LagMs))
 		i--
@@ -2258,6 +2267,9 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.LagMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LagMs))
+	}
+	if m.Relays != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4356,6 +4368,25 @@ func (m *QueryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LagMs = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+			}
+			m.Relays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relays |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7072,6 +7103,25 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LagMs = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+			}
+			m.Relays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relays |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,7 @@ type Client struct {
 	links   registry[*link]         // by node
 	routes  registry[*route]        // by shard
 	indexes registry[*schema.Index] // by build
+	relays  relays
 
 	// life ends at Close, and every goroutine of the client with it.
 	life    context.Context

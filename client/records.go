@@ -54,14 +54,20 @@ func (c *Client) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, e
 func (c *Client) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	k := c.newCall()
 	k.request.Query = req
+	var id uint64 // of the value in its index
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		index, compiled, err := c.readyIndex(view, req.Table, req.Index)
 		if err != nil {
 			return target{}, err
 		}
 		value, err := compiled.Value(req.Match)
-		return target{shard: schema.BucketShard(index.Ranges, value, 0), anyReplica: index.Definition.Unique}, err
+		bucket := 0
+		if id = schema.Hash(value) + uint64(index.Build); len(req.Tokens) == 0 && !index.Definition.Unique {
+			bucket = c.relays.draw(id)
+		}
+		return target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique}, err
 	})
+	c.relays.note(id, reply.GetQuery().GetRelays())
 	return reply.GetQuery(), err
 }
 

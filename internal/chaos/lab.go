@@ -69,7 +69,9 @@ func (lab *Lab) flags(i int) []string {
 	return append([]string{
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
 		// About a fifth of the mix adds an open order to the index by status.
-		"--hot-rate", fmt.Sprint(max(10, lab.cfg.Workload.Rate/7)),
+		"--hot-rate", fmt.Sprint(max(10, lab.cfg.Workload.Rate/5)),
+		// The much-read values get relays now and then.
+		"--hot-reads", fmt.Sprint(max(4, lab.cfg.Workload.Rate/200)),
 	}, lab.cfg.NodeFlags...)
 }
 

@@ -88,11 +88,9 @@ func hotCommand() *cobra.Command {
 	s.options.Mix[report.List] -= 2
 	s.options.Mix[report.StatusList] = 2
 	cmd := s.command((*bench.Cluster).Hot)
-	limit := cmd.Flags().Float64("shard-limit", 0.15, "an index shard takes this share of --rate at most; with --addr, set the nodes' --index-rate-limit and --hot-rate yourself")
+	limit := cmd.Flags().Float64("shard-limit", 0.15, "an index shard takes this share of --rate at most; with --addr, set the nodes' --index-rate-limit yourself")
 	cmd.PreRun = func(*cobra.Command, []string) {
-		// Each new entry is deleted again, so a value is hot when it takes half of what a shard can.
-		changes := *limit * s.options.Rate
-		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", changes), fmt.Sprintf("--hot-rate=%.0f", changes/4)}
+		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", *limit*s.options.Rate)}
 	}
 	return cmd
 }

@@ -12,86 +12,127 @@ import (
 
 const (
 	// Spreading is for good, and multiplies the cost of the value's queries. So it
-	// waits for a rate that, with the deletes that follow, nearly fills a lane.
-	defaultHotRate = 16000
-	heatWindow     = 500 * time.Millisecond
+	// waits for a rate that nearly fills a fast lane, or for a lasting backlog.
+	defaultHotRate = 32000
+	hotBacklog     = 250 * time.Millisecond
+	// Relays add a hop to each query, so they too wait until a fast lane is about half full.
+	defaultHotReads = 20000
+	heatWindow      = 500 * time.Millisecond
 	// After a spread, the writers are given this long to hear of it.
 	heatCooldown = 2 * time.Second
 	// Fetches carry a shard's spreads, so there are at most so many.
 	maxSpreads = 64
 )
 
-// heat finds the values that take most of a shard's new entries, in a few
-// counters (Misra and Gries). Only new entries count, since a delete goes where
-// its entry is, however widely the value is spread afterwards.
+// heat is what a shard has been asked to do in the present window.
 type heat struct {
-	counters [8]counter
-	since    time.Duration
-	received uint64 // the sum of the sources' LSNs at `since`
-	current  bool   // at `since`
-	coolAt   time.Duration
+	// Only new entries are tallied, since a delete goes where its entry is,
+	// however widely the value is spread afterwards.
+	puts, reads tally
+	changes     int
+
+	since time.Duration
+	// As of `since`: the sum of the sources' LSNs, whether the shard was current
+	// and whether it had a backlog, and how many relays each much-read value needs.
+	lsns            uint64
+	current, behind bool
+	relays          map[string]uint32
+	coolAt          time.Duration
 }
+
+// tally finds the commonest values in a few counters (Misra and Gries). A count
+// is never too high, and too low by at most a ninth of the total.
+type tally [8]counter
 
 type counter struct {
 	value []byte
 	count int
 }
 
-func (h *heat) count(effects []*wire.Effect) {
+func (t *tally) add(value []byte, n int) {
+	least := &t[0]
+	for i := range t {
+		if c := &t[i]; c.count > 0 && bytes.Equal(c.value, value) {
+			c.count += n
+			return
+		} else if c.count < least.count {
+			least = c
+		}
+	}
+	if cancelled := min(n, least.count); cancelled > 0 {
+		for i := range t {
+			t[i].count -= cancelled
+		}
+		n -= cancelled
+	}
+	if n > 0 {
+		least.value, least.count = append(least.value[:0], value...), n
+	}
+}
+
+func (h *heat) noteChanges(effects []*wire.Effect) {
+	h.changes += len(effects)
 	for _, e := range effects {
 		if e.Op == wire.Effect_PUT {
-			h.add(e.Key[:e.SortAt])
+			h.puts.add(e.Key[:e.SortAt], 1)
 		}
 	}
 }
 
-func (h *heat) add(value []byte) {
-	var free *counter
-	for i := range h.counters {
-		if c := &h.counters[i]; c.count == 0 {
-			free = c
-		} else if bytes.Equal(c.value, value) {
-			c.count++
-			return
-		}
-	}
-	if free != nil {
-		free.value, free.count = append(free.value[:0], value...), 1
-		return
-	}
-	for i := range h.counters {
-		h.counters[i].count--
-	}
-}
-
-func (l *leader) spreadHotValues() {
+// judgeHeat ends a window, if it is time.
+func (l *leader) judgeHeat() {
 	h, now := &l.heat, l.term.Now()
-	if now-h.since < heatWindow {
+	length := now - h.since
+	if length < heatWindow || l.unique() {
 		return
 	}
-	var received uint64
+	next := heat{since: now, current: l.indexer.lag() < lag(healthyLag), behind: l.indexer.backlog > hotBacklog, coolAt: h.coolAt}
 	for _, s := range l.indexer.feeds {
-		received += s.received
+		next.lsns += s.received
 	}
 	// A shard that is catching up sees old writes at any speed, so it judges nothing.
-	seconds, tableWrites := (now - h.since).Seconds(), float64(received-h.received)
-	judge := h.received > 0 && h.current && seconds < 2*heatWindow.Seconds() && now >= h.coolAt &&
-		!l.unique() && !l.index.Definition.NoSpreading
-	for i := range h.counters {
-		c := &h.counters[i]
-		if heat := float64(c.count) / seconds / float64(l.options.HotRate); judge && heat >= 1 && l.isFirstBucket(c.value) {
-			// Wide enough that no bucket is near hot, nor takes more than an average
-			// shard would if every write of the table reached the index. Each new
-			// entry will be deleted again, hence the 2.
-			share := 2 * float64(c.count) / tableWrites
-			width := float64(l.width(c.value)) * max(4*heat, 1.5*share*float64(len(l.index.Ranges)))
-			h.coolAt = now + heatCooldown
-			l.spread(&api.Spread{Value: c.value, Width: uint32(math.Ceil(min(width, math.MaxUint16)))}, func(*api.Error) {})
+	if h.lsns > 0 && h.current && length < 2*heatWindow && now >= h.coolAt && !l.index.Definition.NoSpreading {
+		if l.spreadHotValues(length, next.lsns-h.lsns, h.behind && next.behind) {
+			next.coolAt = now + heatCooldown
 		}
-		c.count = 0
 	}
-	h.since, h.received, h.current = now, received, l.indexer.lag() < lag(healthyLag)
+	next.relays = l.relaysNeeded(length)
+	*h = next
 }
+
+// spreadHotValues looks for values to blame, if the shard is strained. It reports whether it found any.
+func (l *leader) spreadHotValues(window time.Duration, tableWrites uint64, behind bool) (found bool) {
+	hot := float64(l.options.HotRate) * window.Seconds()
+	for _, c := range l.heat.puts {
+		// How many shards of average load the value would fill, if every write of the
+		// table reached the index. Each new entry will be deleted again, hence the 2.
+		changes := 2 * float64(c.count)
+		shards := changes / float64(tableWrites) * float64(len(l.index.Ranges))
+		// When all shards are behind, only a value that stands out gains by being spread.
+		strained := float64(l.heat.changes) >= hot || behind && shards >= 2
+		if strained && 2*changes >= float64(l.heat.changes) && l.isFirstBucket(c.value) {
+			// Wide enough that no bucket is near hot, nor above the average.
+			width := float64(l.width(c.value)) * max(4*changes/hot, 1.5*shards)
+			l.spread(&api.Spread{Value: c.value, Width: uint32(math.Ceil(min(width, math.MaxUint16)))}, func(*api.Error) {})
+			found = true
+		}
+	}
+	return found
+}
+
+// relaysNeeded leaves each relay at most half of a hot rate. A value keeps its relays until it falls below that.
+func (l *leader) relaysNeeded(window time.Duration) map[string]uint32 {
+	relays := map[string]uint32{}
+	for _, c := range l.heat.reads {
+		halves := 2 * float64(c.count) / window.Seconds() / float64(l.options.HotReads)
+		if halves >= 2 || halves >= 1 && l.heat.relaysOf(c.value) > 0 {
+			relays[string(c.value)] = uint32(min(math.Ceil(halves), float64(len(l.index.Ranges)-1)))
+		}
+	}
+	return relays
+}
+
+func (h *heat) relaysOf(value []byte) uint32 { return h.relays[string(value)] }
 
 func (l *leader) declareSpread(req *shard.Request, spread *api.Spread) {
 	if l.unique() || !l.isFirstBucket(spread.Value) {

@@ -219,7 +219,7 @@ func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
 			fresh = nil // Plants drift.
 		}
 		s.received = max(s.received, feed.Through)
-		x.heat.count(fresh)
+		x.heat.noteChanges(fresh)
 		logged := len(fresh) > 0 || x.intents.anyBelow(position, feed.Floor)
 		x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received, Effects: fresh, Floor: feed.Floor}, proof, logged)
 	}

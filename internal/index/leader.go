@@ -19,6 +19,8 @@ type leader struct {
 	validation validation
 	heat       heat
 	heads      *heads
+	// By query, those that wait to share its next answer.
+	sharing map[string][]*shard.Request
 	// The pages with tokens that are waiting for checks.
 	readings []*reading
 	// Requests that came before the definition.
@@ -29,7 +31,7 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
-	l := &leader{machine: m, term: term, heads: newHeads(m.options.HeadBytes)}
+	l := &leader{machine: m, term: term, heads: newHeads(m.options.HeadBytes), sharing: map[string][]*shard.Request{}}
 	l.Tick()
 	return l
 }
@@ -63,9 +65,11 @@ func (l *leader) Serve(req *shard.Request) {
 	source, fromSource := l.sources[req.From.Shard]
 	switch op := req.Op.(type) {
 	case *wire.Request_Query:
-		l.query(req, op.Query, true)
+		l.query(req, op.Query)
+	case *wire.Request_Relay:
+		l.query(req, op.Relay.Query)
 	case *wire.Request_Bucket:
-		l.query(req, op.Bucket, false)
+		l.query(req, op.Bucket)
 	case *wire.Request_Inspect:
 		l.inspect(req, op.Inspect)
 	case *wire.Request_Spread:
@@ -140,7 +144,7 @@ func (l *leader) Tick() {
 	}
 	l.indexer.tick()
 	l.validate()
-	l.spreadHotValues()
+	l.judgeHeat()
 }
 
 func (l *leader) Report(r *wire.Report) {

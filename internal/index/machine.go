@@ -16,9 +16,11 @@
 //	validate.go  the last step of a unique build
 //	page.go      one bucket's rows
 //	heads.go     the ends of often-read values, in memory
-//	query.go     tokens, and merging buckets
+//	query.go     a query's way, and its tokens
+//	gather.go    merging the buckets of a spread value
+//	share.go     one answer for identical queries, and relays
 //	inspect.go   showing entries to whoever verifies them
-//	heat.go      finding the values that need spreading
+//	heat.go      finding the values that need spreading, or relays
 package index
 
 import (
@@ -46,8 +48,12 @@ const (
 type Options struct {
 	// MaxChangesPerSecond limits what each shard takes in, to stand in for a slow machine.
 	MaxChangesPerSecond int
-	// HotRate is how many new entries a second make a value's bucket hot.
+	// HotRate is how many changes a second make a shard spread the value that causes them.
 	HotRate int
+	// HotReads is how many queries a second get a value relays.
+	HotReads int
+	// MaxShare may be lowered, so that even the buckets of a small value have to be asked twice.
+	MaxShare int
 	// HeadBytes bounds what a leader keeps in memory of its values' first pages.
 	HeadBytes int
 	// CacheBytes bounds what a unique index keeps in memory of the values last asked for.
@@ -79,7 +85,9 @@ type machine struct {
 
 // Open makes an index shard's machine.
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
-	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/4, defaultHotRate)
+	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/2, defaultHotRate)
+	options.HotReads = cmp.Or(options.HotReads, defaultHotReads)
+	options.MaxShare = cmp.Or(options.MaxShare, schema.MaxLimit)
 	options.HeadBytes = cmp.Or(options.HeadBytes, 16<<20)
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
 	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes)}

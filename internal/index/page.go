@@ -193,8 +193,8 @@ func (r *reading) checkEnded() {
 	}
 }
 
-func (pg page) asAnswer(p *schema.Plan) *wire.Reply {
-	reply := &api.QueryReply{LagMs: pg.lag.milliseconds(), Records: make([][]byte, len(pg.rows))}
+func (pg page) asAnswer(p *schema.Plan, relays uint32) *wire.Reply {
+	reply := &api.QueryReply{Relays: relays, LagMs: pg.lag.milliseconds(), Records: make([][]byte, len(pg.rows))}
 	for i, row := range pg.rows {
 		if reply.Records[i] = row.fields; p.Whole {
 			reply.Versions = append(reply.Versions, row.version)

@@ -54,39 +54,50 @@ func (m *machine) plan(view *topology.View, q *api.QueryRequest) (plan, *api.Err
 	return p, nil
 }
 
-// query serves a client at a value's first bucket, or that bucket at another.
-func (l *leader) query(req *shard.Request, q *api.QueryRequest, first bool) {
+// query serves a client, a relay, or a value's first bucket that is gathering its others.
+func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 	view := l.term.View()
 	if err := l.refusal(view); err != nil {
 		if err.Code == api.Error_INDEX_NOT_READY && view.Version < req.CatalogVersion && !req.Answered() {
 			// The caller has heard that the index is ready, and this node soon will.
 			req.Late = func() *api.Error { return err }
-			l.term.After(refetchPause, func() { l.query(req, q, first) })
+			l.term.After(refetchPause, func() { l.query(req, q) })
 		} else {
 			req.Fail(err)
 		}
 		return
 	}
 	p, err := l.plan(view, q)
-	switch {
-	case err != nil:
+	if err != nil {
 		req.Fail(err)
-	case first && !l.isFirstBucket(p.Value):
-		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", l.id))
+		return
+	}
+	switch bucket := req.GetBucket() != nil; {
+	case !bucket && !l.isFirstBucket(p.Value):
+		l.relay(req, q, p)
 	case l.unique():
 		l.lookUp(req, p.Plan) // Always current, so it need not wait for tokens.
 	case l.term.Now()-l.indexer.startedAt < firstAnswersWait && l.indexer.lag() == unknownLag:
-		l.term.After(time.Millisecond, func() { l.query(req, q, first) })
-	default:
+		l.term.After(time.Millisecond, func() { l.query(req, q) })
+	case bucket:
 		reply := l.onceConfirmed(req)
-		l.whenReached(req, p, func() {
-			if first {
-				l.mergeBuckets(req, q, p, func(whole page) { reply(whole.asAnswer(p.Plan)) })
-			} else {
-				l.readPage(req, p, func(part page) { reply(part.asBucket()) })
-			}
-		})
+		l.whenReached(req, p, func() { l.readPage(req, p, func(part page) { reply(part.asBucket()) }) })
+	default:
+		l.heat.reads.add(p.Value, max(int(req.GetRelay().GetQueries()), 1))
+		if width := l.width(p.Value); width > 1 && len(p.positions) == 0 {
+			l.share(req, q, time.Duration(width)*bucketGap, func(joint *shard.Request, _ int) { l.answer(joint, q, p) })
+		} else {
+			l.answer(req, q, p)
+		}
 	}
+}
+
+// answer makes a whole page, at its value's first bucket.
+func (l *leader) answer(req *shard.Request, q *api.QueryRequest, p plan) {
+	reply := l.onceConfirmed(req)
+	l.whenReached(req, p, func() {
+		l.gather(req, q, p, func(whole page) { reply(whole.asAnswer(p.Plan, l.heat.relaysOf(p.Value))) })
+	})
 }
 
 // onceConfirmed starts a confirmation, and returns a way to reply that waits for it.
@@ -126,52 +137,6 @@ func (l *leader) notCurrent() *api.Error {
 	err := api.Errorf(api.Error_NOT_CURRENT, "index %q has not yet reached a token; try again, or query without it", l.index.Name)
 	err.LagMs, err.RetryAfterMs = l.indexer.lag().milliseconds(), 25+l.term.Rand().Uint32N(75)
 	return err
-}
-
-// mergeBuckets reads every bucket of a value.
-func (l *leader) mergeBuckets(req *shard.Request, q *api.QueryRequest, p plan, done func(page)) {
-	width := l.width(p.Value)
-	parts := make([]page, 0, width)
-	arrived := func(part page) {
-		if parts = append(parts, part); len(parts) == width {
-			done(merge(p.Plan, parts))
-		}
-	}
-	if width > 1 && len(q.Tokens) > 0 {
-		req.Late = l.notCurrent
-	}
-	for bucket := 1; bucket < width; bucket++ {
-		to := schema.BucketShard(l.index.Ranges, p.Value, bucket)
-		// Its deadline falls just after ours, so that Late decides what is said.
-		l.term.Call(to, &wire.Request{Op: &wire.Request_Bucket{Bucket: q}}, req.Deadline-l.term.Now()+refetchPause, func(reply *wire.Reply) {
-			if reply.Error != nil {
-				req.Fail(reply.Error)
-			} else {
-				arrived(pageOf(reply.GetBucket()))
-			}
-		})
-	}
-	l.readPage(req, p, arrived)
-}
-
-// merge joins buckets in key order, as far as all of them are known.
-func merge(p *schema.Plan, parts []page) page {
-	if len(parts) == 1 {
-		return parts[0]
-	}
-	var all page
-	var horizon []byte
-	for _, part := range parts {
-		all.rows, all.lag = append(all.rows, part.rows...), max(all.lag, part.lag)
-		if part.more {
-			if last := part.rows[len(part.rows)-1].key; horizon == nil || order(p, last, horizon) < 0 {
-				horizon = last
-			}
-		}
-	}
-	all.rows = arrange(p, all.rows)
-	all.cut(p, horizon)
-	return all
 }
 
 // order compares entry keys in the query's direction.

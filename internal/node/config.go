@@ -44,8 +44,10 @@ type Config struct {
 	Silence        time.Duration
 	ShedAfter      time.Duration
 	IndexRateLimit int
-	// HotRate is how many new entries a second get an index value spread.
+	// HotRate is how many changes a second make an index shard spread the value that causes them.
 	HotRate int
+	// HotReads is how many queries a second get an index value relays.
+	HotReads int
 	// ChangeLogBytes bounds each base shard's change log.
 	ChangeLogBytes int64
 
@@ -64,7 +66,7 @@ func (c *Config) check() error {
 		return errors.New("--lanes must be at least 1")
 	case c.MemoryBytes < budget.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", budget.MinMemory>>20)
-	case c.LogRetainBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.ChangeLogBytes < 0:
+	case c.LogRetainBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}
 	for _, address := range c.Peers {

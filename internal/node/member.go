@@ -141,7 +141,7 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, CacheBytes: budget.Cache(n.MemoryBytes)})
 	case api.Shard_INDEX:
 		return index.Open(id, space, state, index.Options{
-			MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate,
+			MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate, HotReads: n.HotReads,
 			CacheBytes: budget.Cache(n.MemoryBytes), HeadBytes: budget.Heads(n.MemoryBytes),
 		})
 	}

@@ -164,7 +164,11 @@ func (c *client) query(req *api.QueryRequest, done func(*api.QueryReply)) {
 		done(nil)
 		return
 	}
-	shard := schema.BucketShard(index.Ranges, must(schema.NewIndex(table, index.Definition).Value(req.Match)), 0)
+	bucket := 0
+	if !index.Definition.Unique && len(req.Tokens) == 0 && c.chance(c.relayed) {
+		bucket = c.rand.IntN(len(index.Ranges))
+	}
+	shard := schema.BucketShard(index.Ranges, must(schema.NewIndex(table, index.Definition).Value(req.Match)), bucket)
 	c.call(shard, &wire.Request{Op: &wire.Request_Query{Query: req}}, func(call history.Call, reply *wire.Reply, err error) {
 		c.record(history.Query(call, req, reply.GetQuery(), err))
 		done(reply.GetQuery())

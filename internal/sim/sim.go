@@ -101,7 +101,12 @@ type settings struct {
 	maxLogBytes int64
 	// Small chunks give faults time to strike a snapshot or a build half way.
 	snapshotChunkBytes, chunkRows int
-	hotRate                       int
+	// With low rates values turn hot, and queries wait long to share an answer.
+	hotRate, hotReads int
+	// With a small share, the buckets of a spread value are often asked twice.
+	maxShare int
+	// So many queries in a hundred go to any shard of their index.
+	relayed int
 }
 
 // Run plays the schedule of a seed.
@@ -116,6 +121,9 @@ func Run(seed uint64, story Story) (result Result) {
 		snapshotChunkBytes: oneOf(s, 256, 4<<10),
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),
+		hotReads:           oneOf(s, 0, 50),
+		maxShare:           oneOf(s, 0, 1, 2),
+		relayed:            oneOf(s, 0, 30, 90),
 	}}
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -51,7 +51,7 @@ func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []b
 	case api.Shard_BASE:
 		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows})
 	case api.Shard_INDEX:
-		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate})
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxShare: p.maxShare})
 	}
 	return w
 }

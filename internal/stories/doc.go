@@ -8,6 +8,7 @@
 //	writes_test.go   request ids, and their results (P1)
 //	feeds_test.go    changes, tokens, lag and back-pressure (P3, P5)
 //	leases_test.go   leave marks, and the fall-back on checking (P4)
-//	pages_test.go    paging, refills and spread values
+//	pages_test.go    paging and refills
+//	hot_test.go      spread values, shared pages and relays
 //	builds_test.go   backfills, rebuilds and repairs (P6)
 package stories

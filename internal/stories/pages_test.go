@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -24,11 +23,6 @@ func (x build) pageThrough(q *api.QueryRequest, between func()) (ids []string) {
 		x.expect(len(page.ids()) == int(q.Limit), "a page is short, and is not the last")
 		between()
 	}
-}
-
-func (x build) spread(width uint32) *call {
-	match := doc(`"merchant":1`)
-	return x.submit(x.bucket(match, 0), &wire.Request{Op: &wire.Request_Spread{Spread: &api.Spread{Value: x.value(match), Width: width}}})
 }
 
 // openMany opens orders a, b, c and so on, at times 1, 2, 3.
@@ -169,91 +163,4 @@ func TestAPageOfLargeRowsEndsAtItsSize(t *testing.T) {
 		s.expect(s.scanned < 3<<20, "%d bytes were read for one page", s.scanned)
 		orders.query(&api.QueryRequest{Full: full, Cursor: first.reply.GetQuery().Cursor}).shows(words("6 7 8 9 10")...)
 	}
-}
-
-func fourShards() *api.IndexDefinition {
-	def := openOrders()
-	def.Shards = 4
-	return def
-}
-
-// entries returns how many entries each of merchant 1's possible buckets has.
-func (x build) entries() (counts []int) {
-	for bucket := range x.Ranges {
-		counts = append(counts, x.bucket(doc(`"merchant":1`), bucket).Stored('e'))
-	}
-	return counts
-}
-
-func TestRowsStayInTheirBucketWhenAValueIsSpread(t *testing.T) {
-	s := begin(t)
-	orders := s.ready(fourShards())
-	old := s.openMany(8)
-	orders.spread(4).succeeds()
-	s.Run(time.Second)
-	ids := s.openMany(26)
-	counts := orders.entries()
-	s.expect(counts[0] > len(old) && slices.Min(counts) > 0, "the buckets have %v", counts)
-	orders.list().shows(ids...)
-
-	for _, id := range ids {
-		s.home(id).FailOver() // The new leader knows of no spread.
-		s.closeOrder(id).succeedsAtOnce()
-	}
-	s.Run(time.Second)
-	s.expect(slices.Max(orders.entries()) == 0, "the buckets still have %v", orders.entries())
-}
-
-func TestNoWriterUsesASpreadBeforeItIsLogged(t *testing.T) {
-	s := begin(t)
-	orders := s.ready(fourShards())
-	first := orders.bucket(doc(`"merchant":1`), 0)
-	unlogged := s.Hold(commits(first))
-	orders.spread(4).waits(time.Second)
-	ids := s.openMany(8)
-	first.FailOver()
-	unlogged.Release()
-	orders.list().shows(ids...)
-}
-
-func TestASpreadValuesPageWaitsForEveryBucketAndReportsTheWorstLag(t *testing.T) {
-	s := begin(t)
-	orders := s.ready(fourShards())
-	orders.spread(2).succeeds()
-	second := orders.bucket(doc(`"merchant":1`), 1)
-	s.Hold(of(second, changes))
-	s.Run(3 * time.Second)
-	s.expect(orders.list().lag() >= 3*time.Second, "lag hides the second bucket")
-	orders.list(s.open("ann", 1).token()).gets(api.Error_NOT_CURRENT)
-	second.Crash()
-	orders.list().gets(api.Error_UNAVAILABLE)
-}
-
-func TestOnlyAHotValueIsSpread(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
-	orders := s.ready(fourShards())
-	spreads := func() []*api.Spread { return orders.bucket(doc(`"merchant":1`), 0).Report().Index.Spreads }
-	s.flood(100, 2*time.Second, func() {})
-	s.expect(len(spreads()) == 0, "a warm value was spread")
-
-	s.flood(300, 2*time.Second, func() {})
-	s.expect(len(spreads()) == 1 && spreads()[0].Width == 4, "the spreads are %v", spreads())
-	s.expect(slices.Min(orders.entries()) > 0, "the buckets have %v", orders.entries())
-}
-
-func TestCatchingUpIsNotMistakenForHeat(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
-	orders := s.ready(fourShards())
-	s.open("ann", 1).succeedsAtOnce()
-	held := s.Hold(changes)
-	s.flood(100, 5*time.Second, func() {})
-	held.Release()
-	s.Run(2 * time.Second)
-	s.expect(len(orders.bucket(doc(`"merchant":1`), 0).Report().Index.Spreads) == 0, "the value was spread")
-}
-
-func TestAUniqueValueIsNeverSpread(t *testing.T) {
-	s, def := begin(t), unique("merchant")
-	def.Shards = 4
-	s.ready(def).spread(4).gets(api.Error_INVALID)
 }

@@ -328,6 +328,7 @@ type Request struct {
 	//	*Request_Spread
 	//	*Request_Sample
 	//	*Request_Catalog
+	//	*Request_Relay
 	//	*Request_Expect
 	//	*Request_Inspect
 	//	*Request_Repair
@@ -504,6 +505,15 @@ func (x *Request) GetCatalog() *CatalogRequest {
 	return nil
 }
 
+func (x *Request) GetRelay() *Relay {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Relay); ok {
+			return x.Relay
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetExpect() *Expect {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Expect); ok {
@@ -588,6 +598,10 @@ type Request_Catalog struct {
 	Catalog *CatalogRequest `protobuf:"bytes,15,opt,name=catalog,proto3,oneof"`
 }
 
+type Request_Relay struct {
+	Relay *Relay `protobuf:"bytes,19,opt,name=relay,proto3,oneof"`
+}
+
 type Request_Expect struct {
 	Expect *Expect `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
 }
@@ -626,11 +640,66 @@ func (*Request_Sample) isRequest_Op() {}
 
 func (*Request_Catalog) isRequest_Op() {}
 
+func (*Request_Relay) isRequest_Op() {}
+
 func (*Request_Expect) isRequest_Op() {}
 
 func (*Request_Inspect) isRequest_Op() {}
 
 func (*Request_Repair) isRequest_Op() {}
+
+// Relay is one query that stands for several, which all came before it was sent.
+type Relay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Query         *api.QueryRequest      `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	Queries       uint32                 `protobuf:"varint,2,opt,name=queries,proto3" json:"queries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_internal_wire_envelope_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_envelope_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Relay) GetQuery() *api.QueryRequest {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Relay) GetQueries() uint32 {
+	if x != nil {
+		return x.Queries
+	}
+	return 0
+}
 
 // Reply has an error, or the result that its request calls for, if any.
 type Reply struct {
@@ -658,7 +727,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_envelope_proto_msgTypes[3]
+	mi := &file_internal_wire_envelope_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +739,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_envelope_proto_msgTypes[3]
+	mi := &file_internal_wire_envelope_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +752,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetError() *api.Error {
@@ -902,7 +971,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x12+\n" +
 	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beatB\x06\n" +
-	"\x04body\"\x83\a\n" +
+	"\x04body\"\xb3\a\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -920,11 +989,15 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06bucket\x18\f \x01(\v2\x1b.ledgerline.v1.QueryRequestH\x00R\x06bucket\x12/\n" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
-	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x121\n" +
+	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
+	"\x05relay\x18\x13 \x01(\v2\x16.ledgerline.wire.RelayH\x00R\x05relay\x121\n" +
 	"\x06expect\x18\x14 \x01(\v2\x17.ledgerline.wire.ExpectH\x00R\x06expect\x124\n" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repairB\x04\n" +
-	"\x02op\"\x99\x05\n" +
+	"\x02op\"T\n" +
+	"\x05Relay\x121\n" +
+	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x99\x05\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -953,92 +1026,95 @@ func file_internal_wire_envelope_proto_rawDescGZIP() []byte {
 	return file_internal_wire_envelope_proto_rawDescData
 }
 
-var file_internal_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Frame)(nil),            // 0: ledgerline.wire.Frame
 	(*Envelope)(nil),         // 1: ledgerline.wire.Envelope
 	(*Request)(nil),          // 2: ledgerline.wire.Request
-	(*Reply)(nil),            // 3: ledgerline.wire.Reply
-	(*Claim)(nil),            // 4: ledgerline.wire.Claim
-	(*RaftMessage)(nil),      // 5: ledgerline.wire.RaftMessage
-	(*Confirm)(nil),          // 6: ledgerline.wire.Confirm
-	(*GateQuery)(nil),        // 7: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),       // 8: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil),    // 9: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),      // 10: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),             // 11: ledgerline.wire.Beat
-	(*api.WriteRequest)(nil), // 12: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),   // 13: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),  // 14: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil), // 15: ledgerline.v1.QueryRequest
-	(*Read)(nil),             // 16: ledgerline.wire.Read
-	(*Fetch)(nil),            // 17: ledgerline.wire.Fetch
-	(*Feed)(nil),             // 18: ledgerline.wire.Feed
-	(*Intent)(nil),           // 19: ledgerline.wire.Intent
-	(*Chunk)(nil),            // 20: ledgerline.wire.Chunk
-	(*api.Spread)(nil),       // 21: ledgerline.v1.Spread
-	(*Sample)(nil),           // 22: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),   // 23: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),           // 24: ledgerline.wire.Expect
-	(*Inspect)(nil),          // 25: ledgerline.wire.Inspect
-	(*Repair)(nil),           // 26: ledgerline.wire.Repair
-	(*api.Error)(nil),        // 27: ledgerline.v1.Error
-	(*api.WriteReply)(nil),   // 28: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),     // 29: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),    // 30: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),   // 31: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),        // 32: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),      // 33: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),      // 34: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),     // 35: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),      // 36: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),     // 37: ledgerline.wire.InspectReply
+	(*Relay)(nil),            // 3: ledgerline.wire.Relay
+	(*Reply)(nil),            // 4: ledgerline.wire.Reply
+	(*Claim)(nil),            // 5: ledgerline.wire.Claim
+	(*RaftMessage)(nil),      // 6: ledgerline.wire.RaftMessage
+	(*Confirm)(nil),          // 7: ledgerline.wire.Confirm
+	(*GateQuery)(nil),        // 8: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),       // 9: ledgerline.wire.GateAnswer
+	(*SnapshotChunk)(nil),    // 10: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),      // 11: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),             // 12: ledgerline.wire.Beat
+	(*api.WriteRequest)(nil), // 13: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),   // 14: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),  // 15: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil), // 16: ledgerline.v1.QueryRequest
+	(*Read)(nil),             // 17: ledgerline.wire.Read
+	(*Fetch)(nil),            // 18: ledgerline.wire.Fetch
+	(*Feed)(nil),             // 19: ledgerline.wire.Feed
+	(*Intent)(nil),           // 20: ledgerline.wire.Intent
+	(*Chunk)(nil),            // 21: ledgerline.wire.Chunk
+	(*api.Spread)(nil),       // 22: ledgerline.v1.Spread
+	(*Sample)(nil),           // 23: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),   // 24: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),           // 25: ledgerline.wire.Expect
+	(*Inspect)(nil),          // 26: ledgerline.wire.Inspect
+	(*Repair)(nil),           // 27: ledgerline.wire.Repair
+	(*api.Error)(nil),        // 28: ledgerline.v1.Error
+	(*api.WriteReply)(nil),   // 29: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),     // 30: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),    // 31: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),   // 32: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),        // 33: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),      // 34: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),      // 35: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),     // 36: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),      // 37: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),     // 38: ledgerline.wire.InspectReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
-	4,  // 1: ledgerline.wire.Envelope.claim:type_name -> ledgerline.wire.Claim
-	5,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
-	6,  // 3: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
+	5,  // 1: ledgerline.wire.Envelope.claim:type_name -> ledgerline.wire.Claim
+	6,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
+	7,  // 3: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
 	2,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
-	3,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
-	7,  // 6: ledgerline.wire.Envelope.gate_query:type_name -> ledgerline.wire.GateQuery
-	8,  // 7: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
-	9,  // 8: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
-	10, // 9: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	11, // 10: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
-	12, // 11: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	13, // 12: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	14, // 13: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	15, // 14: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	16, // 15: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	17, // 16: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	18, // 17: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	19, // 18: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	20, // 19: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	15, // 20: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	21, // 21: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	22, // 22: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	23, // 23: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	24, // 24: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	25, // 25: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	26, // 26: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	27, // 27: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	28, // 28: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	29, // 29: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	30, // 30: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	31, // 31: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	32, // 32: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	18, // 33: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	33, // 34: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	34, // 35: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	35, // 36: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	36, // 37: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	37, // 38: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
+	8,  // 6: ledgerline.wire.Envelope.gate_query:type_name -> ledgerline.wire.GateQuery
+	9,  // 7: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
+	10, // 8: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
+	11, // 9: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
+	12, // 10: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
+	13, // 11: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	14, // 12: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	15, // 13: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	16, // 14: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	17, // 15: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	18, // 16: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	19, // 17: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	20, // 18: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	21, // 19: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	16, // 20: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	22, // 21: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	23, // 22: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	24, // 23: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	3,  // 24: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	25, // 25: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	26, // 26: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	27, // 27: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	16, // 28: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	28, // 29: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	29, // 30: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	30, // 31: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	31, // 32: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	32, // 33: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	33, // 34: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	19, // 35: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	34, // 36: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	35, // 37: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	36, // 38: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	37, // 39: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	38, // 40: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1075,11 +1151,12 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Spread)(nil),
 		(*Request_Sample)(nil),
 		(*Request_Catalog)(nil),
+		(*Request_Relay)(nil),
 		(*Request_Expect)(nil),
 		(*Request_Inspect)(nil),
 		(*Request_Repair)(nil),
 	}
-	file_internal_wire_envelope_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_wire_envelope_proto_msgTypes[4].OneofWrappers = []any{
 		(*Reply_Write)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
@@ -1098,7 +1175,7 @@ func file_internal_wire_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_envelope_proto_rawDesc), len(file_internal_wire_envelope_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

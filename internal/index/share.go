@@ -1,0 +1,75 @@
+package index
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A page is a right answer to every identical query that came before work on it
+// began, and to none that came later. So a dear query is begun at most once in
+// each gap, for all who have asked meanwhile. Nothing is cached, and the cost of a
+// value no longer grows with its readers. One who asks alone does not wait.
+//
+// Queries with tokens are not shared: they are seldom alike.
+
+const (
+	// A spread value's gap is this long for each of its buckets.
+	bucketGap = 150 * time.Microsecond
+	// A relay's gap is as long as so many queries take at the hot rate.
+	relayGapQueries = 16
+	maxGap          = 10 * time.Millisecond
+)
+
+// share calls serve with a joint request, which stands for this one and n-1
+// others. The host does not know of it, so serve must end it by its deadline.
+func (l *leader) share(req *shard.Request, q *api.QueryRequest, gap time.Duration, serve func(joint *shard.Request, n int)) {
+	key := string(wire.Encode(q))
+	waiting, inGap := l.sharing[key]
+	if l.sharing[key] = append(waiting, req); inGap {
+		return
+	}
+	var begin func()
+	begin = func() {
+		all := l.sharing[key]
+		if len(all) == 0 {
+			delete(l.sharing, key)
+			return
+		}
+		l.sharing[key] = nil
+		l.term.After(min(gap, maxGap), begin)
+		serve(join(all), len(all))
+	}
+	begin()
+}
+
+// join makes a request whose answer goes to all, and that lasts as long as any of them.
+func join(all []*shard.Request) *shard.Request {
+	joint := shard.NewRequest(all[0].Request, shard.Address{}, 0, func(reply *wire.Reply) {
+		for _, req := range all {
+			req.Reply(reply)
+		}
+	})
+	for _, req := range all {
+		joint.Deadline = max(joint.Deadline, req.Deadline)
+	}
+	return joint
+}
+
+// relay serves a query for another shard's value. Clients send it those of a
+// much-read value, whose first bucket then hears of them only once in each gap.
+// A relay keeps nothing and vouches for nothing, so it need not even be the leader still.
+func (l *leader) relay(req *shard.Request, q *api.QueryRequest, p plan) {
+	if l.unique() || len(p.positions) > 0 {
+		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", l.id))
+		return
+	}
+	gap := relayGapQueries * time.Second / time.Duration(l.options.HotReads)
+	l.share(req, q, gap, func(joint *shard.Request, n int) {
+		ask := &wire.Request{CatalogVersion: joint.CatalogVersion, Op: &wire.Request_Relay{Relay: &wire.Relay{Query: q, Queries: uint32(n)}}}
+		l.term.Call(schema.BucketShard(l.index.Ranges, p.Value, 0), ask, joint.Deadline-l.term.Now(), joint.Reply)
+	})
+}

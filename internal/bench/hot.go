@@ -3,6 +3,8 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,93 +15,121 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// Hot runs the mix with by_status, first with spreading off and then with it on.
-// The mix must query that index, and the nodes should limit what an index shard takes.
-func (c *Cluster) Hot(ctx context.Context) (*report.Result, error) {
+// With this share of the merchants' traffic, one merchant has 40% of the mix's writes.
+const giantShare = 0.55
+
+// hotRun is a run in which one value of an index turns hot.
+type hotRun struct {
+	trial
+	index *api.IndexName
+	value record.Value
+	page  report.Kind
+}
+
+// Hot makes the named runs. In "giant" one merchant turns hot. In "off" and "on"
+// status=open does, without and with spreading. The mix must query by_status, and
+// the nodes should limit what an index shard takes.
+func (c *Cluster) Hot(ctx context.Context, names []string) (*report.Result, error) {
 	var runs []*report.Result
-	for _, name := range []string{"off", "on"} {
-		if err := c.alone(ctx); err != nil {
-			return nil, err
-		}
-		index := c.Layout.StatusIndex()
-		index.Definition.NoSpreading = name == "off"
-		if err := c.shop.Build(ctx, index); err != nil {
+	for _, name := range names {
+		h, err := c.prepareHot(ctx, name)
+		if err != nil {
 			return nil, err
 		}
 		c.calm(ctx)
-		run, err := c.heat(ctx, name)
+		run, err := c.heat(ctx, h)
 		if err != nil {
 			return nil, err
 		}
 		runs = append(runs, run)
 	}
-	result := gather(runs[1], runs)
+	if len(runs) == 0 {
+		return nil, errors.New("name at least one run")
+	}
+	result := gather(runs[len(runs)-1], runs)
 	merchants, err := c.client.IndexStatus(ctx, c.Layout.MerchantIndex().Name)
 	result.Note("merchants_spread", float64(len(merchants.GetSpreads())))
 	return result, err
 }
 
-// sighting is the index's status at some time into the run.
+func (c *Cluster) prepareHot(ctx context.Context, name string) (hotRun, error) {
+	t, index := c.even("hot", name, c.Rate, c.Duration), c.Layout.StatusIndex()
+	if err := c.alone(ctx); err != nil {
+		return hotRun{}, err
+	}
+	switch c.byStatus = name != "giant"; name {
+	case "giant":
+		t.giant = giantShare
+		t.mix[report.List], t.mix[report.StatusList] = t.mix[report.List]+t.mix[report.StatusList], 0
+		return hotRun{t, c.Layout.MerchantIndex().Name, record.Int(c.Size.Merchants), report.List}, nil
+	case "off", "on":
+		index.Definition.NoSpreading = name == "off"
+		return hotRun{t, index.Name, record.Text(quillmart.Open), report.StatusList}, c.shop.Build(ctx, index)
+	}
+	return hotRun{}, fmt.Errorf("there is no run %q, only giant, off and on", name)
+}
+
+// sighting is the index's status at some time into the run, and the hot value's width.
 type sighting struct {
-	at time.Duration
+	at    time.Duration
+	width uint32
 	*api.IndexStatusReply
 }
 
-// width returns over how many buckets status=open is spread.
-func (s sighting) width() uint32 {
-	open, _ := keys.Append(nil, record.Text(quillmart.Open))
-	for _, spread := range s.Spreads {
-		if bytes.Equal(spread.Value, open) {
+func (h hotRun) width(status *api.IndexStatusReply) uint32 {
+	value, _ := keys.Append(nil, h.value)
+	for _, spread := range status.Spreads {
+		if bytes.Equal(spread.Value, value) {
 			return spread.Width
 		}
 	}
 	return 1
 }
 
-func (c *Cluster) heat(ctx context.Context, name string) (*report.Result, error) {
+func (c *Cluster) heat(ctx context.Context, h hotRun) (*report.Result, error) {
 	var seen []sighting
-	t := c.even("hot", name, c.Rate, c.Duration)
-	t.during = func(ctx context.Context, start time.Time) error {
+	h.during = func(ctx context.Context, start time.Time) error {
 		for ok := true; ok; ok = sleepUntil(ctx, time.Now().Add(pollInterval)) {
-			if status, err := c.client.IndexStatus(ctx, c.Layout.StatusIndex().Name); err == nil && time.Since(start) < c.Duration {
-				seen = append(seen, sighting{time.Since(start), status})
+			if status, err := c.client.IndexStatus(ctx, h.index); err == nil && time.Since(start) < c.Duration {
+				seen = append(seen, sighting{time.Since(start), h.width(status), status})
 			}
 		}
 		return nil
 	}
-	r, err := c.measure(ctx, t)
+	r, err := c.measure(ctx, h.trial)
 	if err != nil || len(seen) == 0 {
 		return r, err
 	}
 
 	first, last := seen[0], seen[len(seen)-1]
 	writes := r.Series.Waits(report.Writes...)
-	r.Note("writes_on_open_percent", percent(r.Series.Waits(report.Create, report.Close).Count, writes.Count))
 	r.Note("writes_failed_percent", percent(writes.Errors, writes.Count))
 	var lag uint32
 	for _, s := range seen {
 		lag = max(lag, s.GetLagMs())
 	}
 	r.Note("highest_lag_ms", float64(lag))
-	if name == "off" {
+	if h.name == "off" {
 		r.Note("visible_ms", r.MaxVisible)
 		r.Note("busiest_shard_over_mean", imbalance(seen[len(seen)/2], last))
 		return r, nil
 	}
-	r.Note("width_at_start", float64(first.width()))
-	r.Note("width_at_end", float64(last.width()))
+	r.Note("width_at_start", float64(first.width))
+	r.Note("width_at_end", float64(last.width))
 	r.AtMost("spread_after_s", widened(seen, 2), 5)
-	r.Note("settled_after_s", widened(seen, last.width()))
+	r.Note("settled_after_s", widened(seen, last.width))
 	r.AtMost("visible_ms", r.MaxVisible, report.VisibleLimit)
+	r.Note("busiest_shard_over_mean_at_first", imbalance(seen[len(seen)/10], seen[len(seen)/4]))
 	r.AtMost("busiest_shard_over_mean", imbalance(seen[len(seen)/2], last), 2)
-	r.AtMost("status_list_p99_ms", r.Series.Waits(report.StatusList).P99, 25)
+	r.Note("page_p99_ms_throughout", r.Series.Waits(h.page).P99)
+	r.AtMost("page_p99_ms", r.Series[len(r.Series)/2:].Waits(h.page).P99, 25)
 	return r, nil
 }
 
 // widened returns the seconds until the value was spread so widely, or else those of the whole run.
 func widened(seen []sighting, width uint32) float64 {
 	for _, s := range seen {
-		if s.width() >= width {
+		if s.width >= width {
 			return s.at.Seconds()
 		}
 	}

@@ -113,6 +113,7 @@ type trial struct {
 	scenario, name string
 	mix            traffic.Mix
 	phases         []traffic.Phase
+	giant          float64
 	bystanders     traffic.Bystanders
 	// during, unless nil, runs from the start of the measured time. Its context ends with the load.
 	during func(ctx context.Context, start time.Time) error
@@ -175,7 +176,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 		return err
 	})
 	errs := r.generator.Run(loading, traffic.Plan{
-		Mix: t.mix, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder, Bystanders: t.bystanders,
+		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder, Bystanders: t.bystanders,
 	})
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, err

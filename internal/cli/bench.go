@@ -82,12 +82,15 @@ func failoverCommand() *cobra.Command {
 }
 
 func hotCommand() *cobra.Command {
-	s := newScenario("hot", "Run the mix with by_status, with spreading off and then on")
+	s := newScenario("hot", "Run the mix with a giant merchant, and with by_status, with spreading off and then on")
+	s.options.Duration = time.Minute             // The rows from before the spread take about half of that to be closed.
 	s.options.Rate, s.options.Warmup = 30_000, 0 // the value turns hot as measuring starts
 	s.options.Size.Orders = 150_000              // with more, the build would spread the value before it is hot
 	s.options.Mix[report.List] -= 2
 	s.options.Mix[report.StatusList] = 2
-	cmd := s.command((*bench.Cluster).Hot)
+	var runs []string
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Hot(ctx, runs) })
+	cmd.Flags().StringSliceVar(&runs, "runs", []string{"giant", "off", "on"}, "which runs to make")
 	limit := cmd.Flags().Float64("shard-limit", 0.15, "an index shard takes this share of --rate at most; with --addr, set the nodes' --index-rate-limit yourself")
 	cmd.PreRun = func(*cobra.Command, []string) {
 		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", *limit*s.options.Rate)}

@@ -64,6 +64,8 @@ type Plan struct {
 	Start    time.Time
 	Warmup   time.Duration
 	Recorder *report.Recorder
+	// Giant is the share of the merchants' traffic that goes to the last of them, who is otherwise the quietest.
+	Giant float64
 	// Bystanders may be nil.
 	Bystanders Bystanders
 }
@@ -153,7 +155,7 @@ func (r *run) draw(due oracle.Time) job {
 	j := job{kind: r.Mix.draw(r.rng.Float64()), due: due}
 	switch j.kind {
 	case report.Create:
-		j.merchant = r.Data.Merchant(r.rng.Float64())
+		j.merchant = r.drawMerchant(r.rng)
 		r.creators[r.created%len(r.creators)] = int32(j.merchant)
 		r.created++
 	case report.Close:
@@ -162,6 +164,13 @@ func (r *run) draw(due oracle.Time) job {
 		}
 	}
 	return j
+}
+
+func (r *run) drawMerchant(rng *rand.Rand) int64 {
+	if r.Giant > 0 && rng.Float64() < r.Giant {
+		return r.Data.Merchants
+	}
+	return r.Data.Merchant(rng.Float64())
 }
 
 func (r *run) drawProbe(due oracle.Time) job {

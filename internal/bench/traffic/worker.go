@@ -73,7 +73,7 @@ func (w *worker) do(j job) {
 	}
 }
 
-func (w *worker) merchant() int64 { return w.Data.Merchant(w.rng.Float64()) }
+func (w *worker) merchant() int64 { return w.drawMerchant(w.rng) }
 
 // finish records an operation.
 func (r *run) finish(kind report.Kind, due, now oracle.Time, err error) {

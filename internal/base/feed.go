@@ -37,10 +37,11 @@ type feed struct {
 	build      uint32
 	subscriber shard.Address // zero if there is none
 	fetchedAt  time.Duration
-	sent       uint64 // the subscriber has been sent all up to this LSN
+	sent       uint64 // the subscriber has been sent all up to this LSN, and nothing since concerns it
 	pushed     int
 	checkpoint uint64
 	backlog    time.Duration
+	heardAt    time.Duration // when it told of that
 	lease
 }
 
@@ -57,6 +58,9 @@ func (m *machine) Follow(_ shard.Env, req *shard.Request) bool {
 }
 
 func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
+	if b := l.build(fetch.Build); b != nil {
+		l.hear(b, req.From.Shard, fetch)
+	}
 	confirmed := func() { l.answerFetch(req, fetch, true) }
 	switch {
 	case fetch.Needed != 0:
@@ -65,6 +69,16 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 		l.term.ConfirmSoon(confirmed)
 	default:
 		l.term.Confirm(confirmed)
+	}
+}
+
+// hear takes in what a fetch tells of its index shard. None of it needs a confirmation.
+func (l *leader) hear(b *build, from uint32, fetch *wire.Fetch) {
+	f := l.feedOf(b, from)
+	l.hearSpreads(b, fetch.Spreads)
+	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
+	if b.State == api.Index_READY {
+		f.backlog, f.heardAt = time.Duration(fetch.BacklogMs)*time.Millisecond, l.term.Now()
 	}
 }
 
@@ -78,21 +92,17 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 		return
 	}
 	f, now := l.feedOf(b, req.From.Shard), l.term.Now()
-	l.hearSpreads(b, fetch.Spreads)
-	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
-	if b.State == api.Index_READY {
-		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
-	}
-
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == req.From {
+		// The next push still follows on from the last, for it may overtake this reply.
 		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Floor: l.state.Floor}
 	} else {
 		reply = l.feed(b, req.From.Shard, fetch.Received)
+		f.sent = reply.Through
 	}
 	f.subscriber, f.fetchedAt = shard.Address{}, now
 	if !reply.More && !reply.Trimmed {
-		f.subscriber, f.sent, f.pushed = req.From, reply.Through, 0
+		f.subscriber, f.pushed = req.From, 0
 		reply.Current = confirmed
 		reply.Lease = confirmed && fetch.WantsLease && l.grant(b, f, now)
 	}
@@ -143,7 +153,7 @@ func (l *leader) hearSpreads(b *build, spreads []*api.Spread) {
 func (l *leader) pressure(effects []*wire.Effect) (time.Duration, *api.Error) {
 	var backlog time.Duration
 	for _, e := range effects {
-		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.fetchedAt < backlogTrust {
+		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTrust {
 			backlog = max(backlog, f.backlog)
 		}
 	}

@@ -65,6 +65,8 @@ type Config struct {
 	Offload func(work func())
 	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks.
 	SnapshotChunkBytes int
+	// CourierAbove may be lowered, to have a cluster of few nodes use couriers.
+	CourierAbove int
 }
 
 // Host is safe for concurrent use.
@@ -303,11 +305,11 @@ func (h *Host) workerOf(id uint32) *worker {
 	return h.workers[uint64(id*0x9E3779B1)*uint64(len(h.workers))>>32]
 }
 
-func (h *Host) portOf(id uint32) *port {
-	if id == 0 {
+func (h *Host) portOf(e *wire.Envelope) *port {
+	if e.ToShard == 0 || e.Onward != 0 {
 		return h.keeper.port
 	}
-	return h.workerOf(id).port
+	return h.workerOf(e.ToShard).port
 }
 
 func (h *Host) deadline(req *wire.Request) time.Duration {

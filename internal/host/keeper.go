@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/liveness"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/route"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -18,11 +19,12 @@ import (
 const nodeLog = 0
 
 // keeper is the node's own lane. It runs the agent and the liveness monitor,
-// tells the workers what those learn, and keeps the log within its size.
+// tells the workers what those learn, serves as a courier, and keeps the log within its size.
 type keeper struct {
 	*port
 	agent      shard.Agent
 	monitor    *liveness.Monitor
+	courier    route.Courier
 	logs       *raftlog.Writer
 	log        *raftlog.Log
 	compacting bool
@@ -59,6 +61,7 @@ func (k *keeper) start() {
 		k.monitor.CompareClocks(k.Now(), k.Wall())
 		k.monitor.Tick(k.Now())
 		k.router.Tick()
+		k.courier.PassOn(k)
 		k.agent.Tick()
 		k.compact()
 	})

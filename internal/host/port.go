@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func newPort(h *Host, finish func()) *port {
 		finish()
 		p.flush()
 	})
-	p.router = route.New(p.lane, p)
+	p.router = route.New(p.lane, p, cmp.Or(h.cfg.CourierAbove, route.DefaultCourierAbove))
 	h.ports = append(h.ports, p)
 	return p
 }
@@ -121,16 +122,18 @@ func (p *port) flush() {
 	}
 }
 
-func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e.ToShard) == p }
+func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e) == p }
 
 func (p *port) receive(from uint32, e *wire.Envelope) {
 	switch {
+	case e.Onward != 0:
+		p.host.keeper.courier.Hold(from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
 	case e.Claim != nil:
 		p.router.Claimed(from, e.Call, e.Claim, e.GetReply())
 	case e.GetReply() != nil:
-		p.router.Replied(from, e.Call, e.GetReply())
+		p.router.Replied(cmp.Or(e.Origin, from), e.Call, e.GetReply())
 	case e.Call != 0:
 		p.router.Attested(e.Call, e.GetConfirm())
 	default:
@@ -140,7 +143,7 @@ func (p *port) receive(from uint32, e *wire.Envelope) {
 
 func (p *port) take(from uint32, e *wire.Envelope) {
 	var req *shard.Request
-	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: from, Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
+	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: cmp.Or(e.Origin, from), Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
 		if e.Call == 0 {
 			return
 		}
@@ -148,7 +151,7 @@ func (p *port) take(from uint32, e *wire.Envelope) {
 		if reply.Error == nil {
 			answer.Claim = req.Claim
 		}
-		p.Send(from, answer)
+		p.Send(route.WayBack(from, e, answer), answer)
 	})
 	req.Attested = e.Attested
 	p.serve(e.ToShard, req)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/failpoint"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -98,8 +99,9 @@ func (x *indexer) tick() {
 	if x.state.Lost {
 		return
 	}
-	if x.backlog > urgentInterval && now-x.announcedAt >= urgentInterval {
-		x.announce()
+	urgent := x.backlog > urgentInterval && now-x.announcedAt >= urgentInterval
+	if urgent {
+		x.announcedAt = now
 	}
 	save := now >= x.saveAt
 	if save {
@@ -114,15 +116,14 @@ func (x *indexer) tick() {
 			x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received}, nil, true)
 		}
 		x.chase(s)
-		if now >= s.refreshAt {
+		if urgent || now >= s.refreshAt {
 			x.refresh(s)
 		}
 	}
 }
 
-// announce tells every source of this shard's backlog and spreads, by fetching.
+// announce tells every source of this shard's spreads, by fetching.
 func (x *indexer) announce() {
-	x.announcedAt = x.term.Now()
 	for _, s := range x.feeds {
 		x.fetch(s)
 	}
@@ -130,11 +131,12 @@ func (x *indexer) announce() {
 
 // refresh renews a source's subscription, lease and proof of being current.
 //
-// Each node has its own phase of the wall clock, at which all index shards
-// refresh the sources that it leads. So their fetches share confirmations, and
-// no index shard sends hundreds at once. A wrong clock only spoils the sharing.
+// Each squad of nodes has its own phase of the wall clock, at which all index
+// shards refresh the sources that it leads. So their fetches share frames and
+// confirmations, and no index shard sends hundreds at once. A wrong clock only
+// spoils the sharing.
 func (x *indexer) refresh(s *source) {
-	phase := time.Duration(x.term.View().Shard(s.shard).GetPreferredLeader()) * refreshInterval * 382 / 1000
+	phase := time.Duration(topology.Squad(x.term.View().Shard(s.shard).GetPreferredLeader())) * refreshInterval * 382 / 1000
 	past := time.Duration((uint64(x.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
 	s.refreshAt = x.term.Now() + refreshInterval - past
 	if !s.fetching && !s.refreshing {

@@ -46,6 +46,7 @@ type Router struct {
 	order   []*call // open calls and some finished ones, oldest first
 	lastID  uint64
 	doubted []*call // scratch
+	couriers
 }
 
 type call struct {
@@ -57,14 +58,19 @@ type call struct {
 	sentAt time.Duration
 	asked  uint32 // the node last sent to
 	hints  int
+	// carried is set while the first try is on its way through a courier.
+	carried bool
 
 	attestation *attestation // nil unless this is the first try of a read
 }
 
-// New makes a router.
-func New(l *lane.Lane, node Node) *Router {
+// New makes a router. It uses couriers in a cluster of over courierAbove nodes.
+func New(l *lane.Lane, node Node, courierAbove int) *Router {
 	// Ids start at random, so that no reply meant for an earlier run is taken.
-	return &Router{lane: l, node: node, leaders: map[uint32]uint32{}, open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8}
+	return &Router{
+		lane: l, node: node, leaders: map[uint32]uint32{}, open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8,
+		couriers: couriers{above: courierAbove, linkedUntil: map[uint32]time.Duration{}},
+	}
 }
 
 // Call is shard.Env's Call, made for the shard `from`.
@@ -91,7 +97,9 @@ func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration,
 		r.attest(c, leader)
 	}
 	c.target, c.sentAt = leader, r.lane.Now()
-	r.send(c, leader)
+	if !req.GetFetch().GetRoutine() || !r.carry(c) {
+		r.send(c, leader)
+	}
 }
 
 // Replied takes a reply from a node.
@@ -188,6 +196,10 @@ func (r *Router) chase(c *call, now time.Duration) {
 		r.finish(c, &wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "shard %d did not answer in time; try again", shard)})
 	case c.target == 0:
 		r.aim(c, r.nextMember(shard, c.asked))
+	case c.carried:
+		if waited >= carriedWithin {
+			r.aim(c, c.target)
+		}
 	case waited >= resendAfter, c.attestation != nil && c.attestation.claim != nil && waited >= attestWithin:
 		r.aim(c, c.target)
 	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
@@ -203,7 +215,8 @@ func (r *Router) aim(c *call, node uint32) {
 
 func (r *Router) send(c *call, node uint32) {
 	if node != 0 {
-		c.asked = node
+		c.asked, c.carried = node, false
+		r.noteLink(node)
 		r.node.Send(node, c.envelope)
 	}
 }

@@ -30,7 +30,7 @@ type caller struct {
 func newCaller(t *testing.T) *caller {
 	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	c := &caller{t: t, peers: map[uint32]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
-	c.Router = New(lane.NewLoop(c).NewLane(1, nil, nil), c)
+	c.Router = New(lane.NewLoop(c).NewLane(1, nil, nil), c, 3)
 	c.call()
 	c.hasAsked(1)
 	return c

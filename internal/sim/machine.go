@@ -121,6 +121,7 @@ func (m *machine) start(run uint64) {
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
+		CourierAbove:       m.courierAbove,
 		Seed:               m.rand.Uint64() | 1,
 		Offload:            func(work func()) { p.later(m.diskLatency(), work) },
 	})

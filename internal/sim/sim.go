@@ -106,7 +106,8 @@ type settings struct {
 	// With a small share, the buckets of a spread value are often asked twice.
 	maxShare int
 	// So many queries in a hundred go to any shard of their index.
-	relayed int
+	relayed      int
+	courierAbove int
 }
 
 // Run plays the schedule of a seed.
@@ -124,6 +125,7 @@ func Run(seed uint64, story Story) (result Result) {
 		hotReads:           oneOf(s, 0, 50),
 		maxShare:           oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
+		courierAbove:       oneOf(s, 0, 0, 1),
 	}}
 	defer func() {
 		if cause := recover(); cause != nil {

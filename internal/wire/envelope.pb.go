@@ -79,6 +79,10 @@ type Envelope struct {
 	Attested bool `protobuf:"varint,13,opt,name=attested,proto3" json:"attested,omitempty"`
 	// With a reply: it is not confirmed.
 	Claim *Claim `protobuf:"bytes,14,opt,name=claim,proto3" json:"claim,omitempty"`
+	// To a courier: the node that it is for.
+	Onward uint32 `protobuf:"varint,30,opt,name=onward,proto3" json:"onward,omitempty"`
+	// From a courier: the node that sent it.
+	Origin uint32 `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -158,6 +162,20 @@ func (x *Envelope) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *Envelope) GetOnward() uint32 {
+	if x != nil {
+		return x.Onward
+	}
+	return 0
+}
+
+func (x *Envelope) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -951,14 +969,16 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xb0\x05\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xe0\x05\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x02 \x01(\rR\tfromShard\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\x04R\x04call\x12\x1a\n" +
 	"\battested\x18\r \x01(\bR\battested\x12,\n" +
-	"\x05claim\x18\x0e \x01(\v2\x16.ledgerline.wire.ClaimR\x05claim\x122\n" +
+	"\x05claim\x18\x0e \x01(\v2\x16.ledgerline.wire.ClaimR\x05claim\x12\x16\n" +
+	"\x06onward\x18\x1e \x01(\rR\x06onward\x12\x16\n" +
+	"\x06origin\x18\x1f \x01(\rR\x06origin\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x124\n" +
 	"\aconfirm\x18\x05 \x01(\v2\x18.ledgerline.wire.ConfirmH\x00R\aconfirm\x124\n" +
 	"\arequest\x18\x06 \x01(\v2\x18.ledgerline.wire.RequestH\x00R\arequest\x12.\n" +

@@ -248,7 +248,7 @@ type Fetch struct {
 	BacklogMs uint32 `protobuf:"varint,7,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	// Nobody waits for the answer, so it may wait to share a confirmation.
+	// Nobody waits for the answer, so it may wait to share a confirmation, or a courier's frame.
 	Routine       bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -58,7 +58,7 @@ func (p *Plan) Changes() []Change {
 func (p *Plan) repair(s *shard) (Change, bool) {
 	var from *node
 	for _, n := range s.staying {
-		if n.Emptying && (from == nil || !n.Up) {
+		if n.evicts(s) && (from == nil || !n.Up) {
 			from = n
 		}
 	}
@@ -77,7 +77,7 @@ func (p *Plan) separate(s *shard) (Change, bool) {
 	var from *node
 	for _, n := range s.staying {
 		crowded := s.crowding(n, nil) > (Replicas+p.zones-1)/max(p.zones, 1)
-		if crowded && n.open() && (from == nil || s.group.compareReplicas(n, from) > 0) {
+		if crowded && n.keeps(s) && (from == nil || s.group.compareReplicas(n, from) > 0) {
 			from = n
 		}
 	}
@@ -93,7 +93,7 @@ func (p *Plan) separate(s *shard) (Change, bool) {
 
 // unseat takes leadership off an emptying node, which need not wait for a copy.
 func (p *Plan) unseat(s *shard) (Change, bool) {
-	if slices.Contains(s.staying, s.preferred) && !s.preferred.Emptying || !s.chooseLeader() {
+	if slices.Contains(s.staying, s.preferred) && !s.preferred.evicts(s) || !s.chooseLeader() {
 		return Change{}, false
 	}
 	return Change{Shard: s.id, Preferred: s.preferred.ID}, true
@@ -213,7 +213,7 @@ func (p *Plan) move(s *shard, from, to *node) Change {
 
 // chooseLeader prefers the open member that leads least, if there is one.
 func (s *shard) chooseLeader() bool {
-	open := slices.DeleteFunc(slices.Clone(s.staying), func(n *node) bool { return !n.open() })
+	open := slices.DeleteFunc(slices.Clone(s.staying), func(n *node) bool { return !n.keeps(s) })
 	if len(open) > 0 {
 		s.prefer(slices.MinFunc(open, s.group.compareLeaders))
 	}

@@ -8,6 +8,8 @@
 // improves the first of these measures that it changes, so moves come to an
 // end and none is ever undone.
 //
+// In a large cluster the catalog's nodes are emptied of all else.
+//
 // A replica counts at its destination from the moment that its move starts. A
 // node that is merely down keeps its share, and neither gives nor takes.
 package placement
@@ -20,9 +22,14 @@ import (
 // Replicas is how many replicas a shard has, given as many nodes.
 const Replicas = 3
 
-// catalogWeight is what a replica of the catalog counts for. Its work grows
-// with the cluster, and in a large one this gives it nodes of its own.
-const catalogWeight = 2
+// The catalog's work grows with the cluster.
+const (
+	// catalogWeight is what one of its replicas counts for.
+	catalogWeight = 2
+	// Beyond so many nodes it has its nodes to itself, if their zones can spare them.
+	reserveAbove       = 64
+	reserveAboveInZone = 16
+)
 
 // Node is a place for replicas. Its id is not zero.
 type Node struct {
@@ -50,7 +57,7 @@ type Shard struct {
 // Plan is a cluster as it will be after the changes made so far.
 type Plan struct {
 	nodes  []*node
-	open   []*node // up, and not emptying
+	open   []*node // up, and neither emptying nor reserved
 	zones  int     // among the open nodes
 	shards []*shard
 	groups []*group
@@ -60,6 +67,8 @@ type Plan struct {
 type node struct {
 	Node
 	index, zone int
+	// reserved nodes are to hold only the catalog.
+	reserved bool
 	// What it holds of all groups.
 	replicas, leaders int
 	// copies counts the copies under way that it sends or receives.
@@ -68,7 +77,13 @@ type node struct {
 	partners map[*node]int
 }
 
-func (n *node) open() bool { return n.Up && !n.Emptying }
+func (n *node) open() bool { return n.Up && !n.Emptying && !n.reserved }
+
+// evicts reports whether a node is to give up its replica of a shard.
+func (n *node) evicts(s *shard) bool { return n.Emptying || n.reserved && !s.group.catalog }
+
+// keeps reports whether a node that has a replica of a shard is up, and is to keep it.
+func (n *node) keeps(s *shard) bool { return n.Up && !n.evicts(s) }
 
 type shard struct {
 	id               uint32
@@ -122,7 +137,27 @@ func New(nodes []Node, shards []Shard) *Plan {
 			p.countCopy(s, n)
 		}
 	}
+	if catalog := groups[0]; catalog != nil {
+		p.reserve(catalog.shards[0].staying)
+	}
 	return p
+}
+
+// reserve counts nodes that are down too, so that a failure moves nothing.
+func (p *Plan) reserve(nodes []*node) {
+	all, inZone := 0, map[int]int{}
+	for _, n := range p.nodes {
+		if !n.Emptying {
+			all++
+			inZone[n.zone]++
+		}
+	}
+	for _, n := range nodes {
+		n.reserved = all > reserveAbove && inZone[n.zone] > reserveAboveInZone
+	}
+	if open := slices.DeleteFunc(slices.Clone(p.open), func(n *node) bool { return n.reserved }); len(open) > 0 {
+		p.open = open
+	}
 }
 
 func (p *Plan) addNodes(nodes []Node) map[uint32]*node {

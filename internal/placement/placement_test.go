@@ -107,7 +107,7 @@ func (c *cluster) gap(count map[uint32]int, byZone bool) (gap int) {
 		if !byZone {
 			n.Zone = ""
 		}
-		if !n.Emptying {
+		if reserved := len(c.nodes) > reserveAbove && slices.Contains(c.shards[0].Staying, n.ID); !n.Emptying && !reserved {
 			zones[n.Zone] = append(zones[n.Zone], count[n.ID])
 		}
 	}
@@ -211,6 +211,9 @@ func TestLostNodeIsRebuiltOnceAndRefilledOnItsReturn(t *testing.T) {
 	eachSize(t, func(c *cluster) {
 		replicas, _ := c.tally()
 		held := replicas[0][2] + 1
+		if len(c.nodes) > reserveAbove {
+			held += len(c.shards) * Replicas / len(c.nodes) // The catalog's next node is emptied.
+		}
 		c.nodes[1].Up = false
 		if changes := c.plan().Changes(); len(changes) > 0 {
 			c.Errorf("changes for a node that is only down: %+v", changes)
@@ -236,6 +239,21 @@ func TestLargeClusterSparesTheCatalogAndLeadsOneShardANode(t *testing.T) {
 	if most := slices.Max(slices.Collect(maps.Values(leaders[0]))); most > 1 {
 		t.Errorf("a node leads %d shards", most)
 	}
+	for _, id := range c.shards[0].Staying {
+		if replicas[0][id] > 0 {
+			t.Errorf("the catalog's node %d has %d other replicas", id, replicas[0][id])
+		}
+	}
+}
+
+func TestTheCatalogsNodesAreEmptiedWhenTheClusterGrowsLarge(t *testing.T) {
+	c := newCluster(t, 30, 3, quillmart...)
+	for i := range 70 {
+		c.addNode(fmt.Sprint("zone", i%3))
+	}
+	c.settle()
+	c.checkEven()
+	replicas, _ := c.tally()
 	for _, id := range c.shards[0].Staying {
 		if replicas[0][id] > 0 {
 			t.Errorf("the catalog's node %d has %d other replicas", id, replicas[0][id])

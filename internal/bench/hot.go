@@ -122,7 +122,9 @@ func (c *Cluster) heat(ctx context.Context, h hotRun) (*report.Result, error) {
 	r.Note("busiest_shard_over_mean_at_first", imbalance(seen[len(seen)/10], seen[len(seen)/4]))
 	r.AtMost("busiest_shard_over_mean", imbalance(seen[len(seen)/2], last), 2)
 	r.Note("page_p99_ms_throughout", r.Series.Waits(h.page).P99)
-	r.AtMost("page_p99_ms", r.Series[len(r.Series)/2:].Waits(h.page).P99, 25)
+	settled := r.Series[len(r.Series)/2:]
+	r.AtMost("page_p99_ms", settled.Waits(h.page).P99, 25)
+	r.Note("token_list_p99_ms", settled.Waits(report.TokenList).P99)
 	return r, nil
 }
 

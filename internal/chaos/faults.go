@@ -30,14 +30,15 @@ var faults = []fault{
 	{"full-disk", 1, (*nemesis).fullDisk},
 	{"drain", 1, (*nemesis).drain},
 	{"add-node", 1, (*nemesis).addNode},
+	{"failpoint-fall-off", 1, (*nemesis).fallOff},
 	{"failpoint", 8, (*nemesis).failpoint},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
-// index-feed it is told to hold indexing back instead.
+// index-feed it is told to hold indexing back instead, and at change-log to keep none.
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
-	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-effects", "index-feed",
+	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-effects", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed",
 }
 
@@ -180,6 +181,18 @@ func (n *nemesis) addNode() (string, func()) {
 		return "", nil
 	}
 	return "a node will join after this round", func() { n.joining = true }
+}
+
+// fallOff has an index leader miss changes that the base shards then drop.
+func (n *nemesis) fallOff() (string, func()) {
+	shard, nodes := n.shard(api.Shard_INDEX)
+	n.Arm("index-feed skip", nodes[0])
+	time.Sleep(time.Second)
+	others := slices.Delete(n.All(), nodes[0], nodes[0]+1)
+	n.Arm("change-log skip", others...)
+	time.Sleep(time.Second)
+	n.Disarm(n.All()...)
+	return fmt.Sprintf("the index shards that %s leads, such as %d, fall off the change logs", name(nodes[0]), shard), func() {}
 }
 
 func (n *nemesis) failpoint() (string, func()) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -233,6 +234,11 @@ func (lab *Lab) Leader(ctx context.Context, shard uint32) (int, error) {
 		}
 	}
 	return 0, fmt.Errorf("shard %d is not led by its preferred leader", shard)
+}
+
+// Replicas returns the nodes that had a shard at the last status, its leader first.
+func (lab *Lab) Replicas(shard uint32) []int {
+	return lab.replicas(lab.status.Shards[slices.IndexFunc(lab.status.Shards, func(s *api.ShardStatus) bool { return s.Shard.Id == shard })])
 }
 
 // replicas returns the nodes that had a shard at the last status, its leader first.

@@ -56,18 +56,20 @@ func choose(names []string, failpoints bool) ([]fault, error) {
 	for _, name := range names {
 		if !slices.Contains(FaultNames(), name) {
 			return nil, fmt.Errorf("there is no fault %q, only %s", name, strings.Join(FaultNames(), ", "))
-		} else if name == "failpoint" && !failpoints {
+		} else if needsFailpoints(name) && !failpoints {
 			return nil, errors.New("failpoints need a build with -tags failpoints")
 		}
 	}
 	var deck []fault
 	for _, f := range faults {
-		if slices.Contains(names, f.name) || (len(names) == 0 && (failpoints || f.name != "failpoint")) {
+		if slices.Contains(names, f.name) || (len(names) == 0 && (failpoints || !needsFailpoints(f.name))) {
 			deck = append(deck, slices.Repeat([]fault{f}, f.weight)...)
 		}
 	}
 	return deck, nil
 }
+
+func needsFailpoints(fault string) bool { return strings.HasPrefix(fault, "failpoint") }
 
 func newNemesis(lab *Lab, faults []fault) *nemesis {
 	return &nemesis{Lab: lab, faults: faults, copied: map[int]bool{}, plan: rand.New(rand.NewPCG(lab.Seed, 1)), aim: rand.New(rand.NewPCG(lab.Seed, 2))}

@@ -29,6 +29,8 @@ type client struct {
 	*world
 	name  string
 	audit bool
+	// A patient client gives every call the time that it needs.
+	patient bool
 	// leaders holds the node that last answered for each shard.
 	leaders map[uint32]uint32
 }
@@ -40,7 +42,7 @@ func (w *world) newClient(name string) *client {
 // send makes one try at one node. The request may arrive after done has given up on it.
 func (c *client) send(node, shard uint32, req *wire.Request, done func(*wire.Reply, error)) {
 	timeout := oneOf(c.schedule, 30*time.Millisecond, 300*time.Millisecond, time.Second, time.Second)
-	if c.audit || req.GetCatalog() != nil {
+	if c.audit || c.patient || req.GetCatalog() != nil {
 		timeout = 2 * time.Second
 	}
 	req = req.CloneVT()

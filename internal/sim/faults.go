@@ -45,7 +45,7 @@ func (w *world) planFaults(within time.Duration) {
 
 func (w *world) inject(after time.Duration, fault func()) {
 	w.after(after, func() {
-		if !w.healed {
+		if !w.healed && !w.calm {
 			w.stats.Faults++
 			fault()
 		}

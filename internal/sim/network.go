@@ -62,7 +62,7 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 		delay += p.upTo(300 * time.Millisecond)
 	}
 	l.busyUntil = max(l.busyUntil, p.now+delay)
-	frame = bytes.Clone(frame)
+	frame = p.withoutSilenced(bytes.Clone(frame))
 	to.later(l.busyUntil-p.now, func() {
 		to.tellFrame(p.node, frame)
 		if err := to.host.Receive(p.node, frame); err != nil {

@@ -52,7 +52,7 @@ type Stats struct {
 	Calls, Answered, Attested            int
 	Faults, OldDisks                     int
 	Elections, Snapshots, Moves, Spreads int
-	Builds, FailedBuilds                 int
+	Builds, FailedBuilds, Rebuilds       int
 }
 
 // Add sums up two runs.
@@ -60,7 +60,7 @@ func (s *Stats) Add(t Stats) {
 	*s = Stats{
 		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
-		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds,
+		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 	}
 }
 
@@ -84,6 +84,9 @@ type world struct {
 
 	undos  []func()
 	healed bool
+	// A calm schedule has no fault but that one shard is silenced.
+	calm     bool
+	silenced uint32
 	// Frames that are held up keep their time of arrival, so healing cannot cut a stall short.
 	stalledUntil time.Duration
 
@@ -134,11 +137,11 @@ func Run(seed uint64, story Story) (result Result) {
 		w.stats.Time = w.now
 		result = Result{w.err, w.digest.Sum64(), w.stats}
 	}()
-	w.play()
+	w.play(isOutage(seed))
 	return result
 }
 
-func (w *world) play() {
+func (w *world) play(outage bool) {
 	w.found()
 	load := newWorkload(w)
 	load.createTables()
@@ -146,10 +149,15 @@ func (w *world) play() {
 		return
 	}
 
-	length := between(w.schedule, 2*time.Second, 10*time.Second)
-	load.start(length)
-	w.planFaults(length)
-	if w.sleep(length); w.err != nil {
+	if w.calm = outage; outage {
+		load.outage()
+	} else {
+		length := between(w.schedule, 2*time.Second, 10*time.Second)
+		load.start(length)
+		w.planFaults(length)
+		w.sleep(length)
+	}
+	if w.err != nil {
 		return
 	}
 

@@ -38,11 +38,35 @@ No acknowledged entry is lost, no term has two leaders, and (checked without wit
 election once all are back. Each of 15 rules, taken out alone, breaks one of these. The least obvious: a reported entry that was
 not yet synced can vanish, so a replica that asks only once may wait for ever for a log that nobody has.
 
-**The window that witnesses leave.** A peer vouches for a disk that is as it last heard it. So a copy passes if it was taken after
-the last generation that some running peer heard, and every peer that heard more is away when it is restored. That is a tenth
-of a second or two in a healthy network. It is longer for a peer that was cut off: a cold copy, taken while the node was stopped and
-the peer was losing touch, passes however long the node ran afterwards. That peer sees the same as if the other two had been down all
-along, so no rule can close the window and still let a shard restart with one node gone. `-DNO_WINDOW` shows the failure.
+## With a voter away
+
+Asking needs every other voter, yet a node must be able to restart while another is gone for good.
+
+**First: witnesses** (removed; last at 6026c47). A node raised a disk generation ten times a second, and a peer that had run without a
+break vouched for a disk that was as it had last heard it. The design suggested this, and asked us to state its window. We took the
+window for a tenth of a second. But a peer that is cut off sees just what it would see if the other two were down, so it vouches for a
+copy from the moment of the cut, however long they went on. Our tests lost committed data that way five times (`bugs.md`). Each time we
+added a sign by which a witness might notice a cut. That was the wrong lesson: silence proves nothing, however it is read.
+
+**The options then.**
+
+| | Safe? | A restarts while B is gone | B is away, C goes too, B returns |
+|---|---|---|---|
+| Witnesses | No | serves | often serves |
+| No fall-back | Yes | waits for an operator | waits for C |
+| Make B a learner while it is away | Only with joint consensus | serves | waits for C, and if C is lost, needs a forced change of group |
+| **Pledges** (chosen) | Yes | serves | waits for C, or for `give-up` |
+| Pledges that expire | If clocks keep their rate | serves only if the restart is shorter than the term | serves after the term, if B is back within it |
+| Pledges that a refused connection releases | Not behind a firewall that rejects | serves | serves |
+
+No rule gets all three without a clock or a failure detector that cannot be fooled. If A and B may go on without telling C, then C, cut off,
+cannot tell an old disk of A from a sound one. We gave up the last column, because it costs time and never an answer. It needs two
+of three nodes away at once, and the second to stay away. The rule is in `internal/replica/pledge.go`.
+
+**What it changed.** One of our own fault tests restarted A and killed C some 50 ms later, before A had asked. Witnesses served that, and
+pledges wait. `/readyz` now says when a node has had its answers, and the test waits for it, as a rolling restart should.
+A review of the first draft found that a pledge must carry the group as well: A and B may have promoted a fourth voter behind C's back.
+The simulation found that a pledge must lapse by the catalog's word: a replica that ignores its leader never applies its witness's removal.
 
 **A wrong guess.** The first run with three terms reported a lost write. The model was wrong: it counted an old entry as committed
 from its own term on, when it was committed only in a later one.

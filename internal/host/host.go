@@ -255,11 +255,14 @@ func (h *Host) HandOver(ctx context.Context) {
 	}
 	for leads := true; leads && ctx.Err() == nil; {
 		time.Sleep(reportInterval)
-		leads = slices.ContainsFunc(h.workers, func(w *worker) bool {
-			s := w.status.Load()
-			return s != nil && s.canHandOver
-		})
+		leads = slices.ContainsFunc(h.workers, func(w *worker) bool { return w.status.Load().canHandOver })
 	}
+}
+
+// Started reports whether every replica has had the gate's answers, or waits for
+// a node that is down. Until then, stopping another node could strand a shard.
+func (h *Host) Started() bool {
+	return !slices.ContainsFunc(h.workers, func(w *worker) bool { return !w.status.Load().started })
 }
 
 // View returns the node's copy of the catalog.
@@ -268,9 +271,8 @@ func (h *Host) View() *topology.View { return h.view.Load() }
 // Reports returns what the replicas last reported, by shard, and how many replicas there are.
 func (h *Host) Reports() (reports []*wire.Report, replicas int) {
 	for _, w := range h.workers {
-		if s := w.status.Load(); s != nil {
-			reports, replicas = append(reports, s.reports...), replicas+s.replicas
-		}
+		s := w.status.Load()
+		reports, replicas = append(reports, s.reports...), replicas+s.replicas
 	}
 	slices.SortFunc(reports, func(a, b *wire.Report) int { return cmp.Compare(a.Shard, b.Shard) })
 	return reports, replicas

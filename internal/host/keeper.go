@@ -53,12 +53,10 @@ func (k *keeper) start() {
 	k.serve = func(_ uint32, req *shard.Request) { k.agent.Serve(req) }
 	k.other = func(from uint32, e *wire.Envelope) {
 		if beat := e.GetBeat(); beat != nil {
-			k.monitor.CompareClocks(k.Now(), k.Wall())
 			k.monitor.Heard(from, beat, k.Now())
 		}
 	}
 	k.lane.Every(shard.TickInterval, func() {
-		k.monitor.CompareClocks(k.Now(), k.Wall())
 		k.monitor.Tick(k.Now())
 		k.router.Tick()
 		k.courier.PassOn(k)
@@ -179,17 +177,10 @@ func (e events) Changed(node uint32, peer liveness.Peer) {
 	}
 }
 
-func (e events) Vouched(run uint64) {
-	e.Log().Info("a witness vouches for this disk")
-	for _, w := range e.host.workers {
-		w.lane.Post(func() { w.replicas.Vouched(run) })
-	}
-}
-
-func (e events) Objected() {
+func (e events) DiskIsOld() {
 	e.Log().Warn("this disk is an old one; catching up before taking part")
 	for _, w := range e.host.workers {
-		w.lane.Post(w.replicas.Objected)
+		w.lane.Post(w.replicas.DiskIsOld)
 	}
 }
 

@@ -25,10 +25,13 @@ type status struct {
 	reports     []*wire.Report
 	replicas    int
 	canHandOver bool
+	// started stays set once the replicas have first got as far through the gate as they can.
+	started bool
 }
 
 func newWorker(h *Host) *worker {
 	w := &worker{}
+	w.status.Store(&status{})
 	w.admission.behindDelay = cmp.Or(h.cfg.ShedAfter, defaultShedAfter)
 	w.port = newPort(h, func() {
 		// Lookups first: what they send does not wait for the turn's writes.
@@ -50,7 +53,8 @@ func newWorker(h *Host) *worker {
 	})
 	w.lane.Every(reportInterval, func() {
 		reports, replicas := w.replicas.Reports()
-		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver()})
+		started := w.status.Load().started || !w.replicas.AtGate()
+		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver(), started})
 	})
 	return w
 }
@@ -68,7 +72,5 @@ func (w *worker) viewSaved(view *topology.View) {
 func (w *worker) owns(shard uint32) bool { return w.host.workerOf(shard) == w }
 
 func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
-	if w.setPeer(node, peer) {
-		w.replicas.PeerDown(node)
-	}
+	w.replicas.PeerChanged(node, w.setPeer(node, peer))
 }

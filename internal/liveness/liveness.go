@@ -1,11 +1,7 @@
-// Package liveness judges which nodes are alive, and whether this node's disk
-// is the one that its last run left.
+// Package liveness judges which nodes are alive.
 //
 // Liveness is judged per node, not per shard, and only between nodes that share
 // a shard. It decides when to hold elections, never whether an answer is right.
-//
-// The same beats carry a disk generation, which makes each peer a witness: see
-// witness.go.
 package liveness
 
 import (
@@ -20,6 +16,8 @@ const (
 	Interval = 100 * time.Millisecond
 	// DefaultSilence forgives two lost beats, or one retransmission by TCP.
 	DefaultSilence = 350 * time.Millisecond
+	// A longer gap between ticks is a pause of this node.
+	pauseAfter = 2 * Interval
 	// A peer that shares no shard with this node is beaten for this long after it asked.
 	wantedFor = 3 * time.Second
 )
@@ -30,6 +28,8 @@ type Peer struct {
 	Watched bool
 	// Down means silent, disconnected, or deaf to this node.
 	Down bool
+	// Disconnected means down, with a link that broke or could not be made.
+	Disconnected bool
 	// Fate is set once its store will never answer again.
 	Fate     Fate
 	Stopping bool
@@ -51,10 +51,8 @@ const (
 type Events interface {
 	Send(node uint32, beat *wire.Beat)
 	Changed(node uint32, peer Peer)
-	// Vouched says, once, that the disk is as the given run left it.
-	Vouched(previousRun uint64)
-	// Objected says, once, that the disk is an old one.
-	Objected()
+	// DiskIsOld says, once, that a peer has heard of a later state of this disk.
+	DiskIsOld()
 	// Save stores the node's state, and calls done once it is synced.
 	Save(meta *wire.NodeMeta, done func())
 }
@@ -65,7 +63,6 @@ type Monitor struct {
 	run      uint64
 	silence  time.Duration
 	peers    []*watched // by node
-	started  time.Time  // by the wall clock, as it last seemed
 	lastTick time.Duration
 	lastBeat time.Duration
 	stopping bool
@@ -80,17 +77,15 @@ type watched struct {
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
 	run         uint64
-	// When it last went down. If it fell silent, whoever went down by togetherUntil
-	// may be behind the same cut. A broken connection is no sign of one.
-	downAt, togetherUntil time.Duration
-	testimony
+	// The last generations heard from that run, and from the one before.
+	generation, earlierGeneration uint64
 }
 
 // New makes the monitor of a run that found the given state on its disk.
 func New(events Events, run uint64, found *wire.NodeMeta, silence, now time.Duration) *Monitor {
 	return &Monitor{
 		events: events, run: run, silence: silence, lastTick: now, lastBeat: now - Interval,
-		disk: disk{found: found, synced: found.Generation, announced: true},
+		disk: disk{found: found.Generation, synced: found.Generation},
 	}
 }
 
@@ -106,7 +101,7 @@ func (m *Monitor) Watch(nodes []uint32, now time.Duration) {
 
 // Tick must be called twice in each Interval.
 func (m *Monitor) Tick(now time.Duration) {
-	if gap := now - m.lastTick; gap > breakAfter {
+	if gap := now - m.lastTick; gap > pauseAfter {
 		m.paused(gap, now)
 	}
 	m.lastTick = now
@@ -119,7 +114,7 @@ func (m *Monitor) Tick(now time.Duration) {
 	})
 	for _, p := range m.peers {
 		if now-p.heardAt > m.silence {
-			m.setSilent(p, true, now)
+			m.setDown(p, true, now)
 		}
 	}
 	if now-m.lastBeat >= Interval*3/4 {
@@ -127,7 +122,6 @@ func (m *Monitor) Tick(now time.Duration) {
 	} else {
 		m.raiseGeneration(now)
 	}
-	m.weighTestimony(now)
 }
 
 // Heard takes a peer's beat.
@@ -136,6 +130,7 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 	restarted := beat.Run != p.run
 	if restarted && p.run != 0 {
 		m.setDown(p, true, now) // Whatever it led, it no longer does.
+		p.earlierGeneration = p.generation
 	}
 	p.run, p.heardAt = beat.Run, now
 	if beat.Wanted {
@@ -150,8 +145,8 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 		p.Fate, p.Stopping = 0, beat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
-	m.witness(p, beat, now)
-	m.setSilent(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
+	m.compareGenerations(p, beat)
+	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
 	if restarted {
 		m.beat(p, now)
 	}
@@ -159,8 +154,10 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 
 // Disconnected marks a node as down until its next beat.
 func (m *Monitor) Disconnected(node uint32, now time.Duration) {
-	if i, ok := m.find(node); ok {
-		m.setDown(m.peers[i], true, now)
+	if i, ok := m.find(node); ok && !m.peers[i].Disconnected {
+		p := m.peers[i]
+		p.Down, p.Disconnected = true, true
+		m.events.Changed(node, p.Peer)
 	}
 }
 
@@ -183,7 +180,6 @@ func (m *Monitor) paused(gap, now time.Duration) {
 	for _, p := range m.peers {
 		p.heardAt = min(p.heardAt+gap, now)
 	}
-	m.broken(gap, now)
 }
 
 func (m *Monitor) beatAll(now time.Duration) {
@@ -194,36 +190,19 @@ func (m *Monitor) beatAll(now time.Duration) {
 	for _, p := range m.peers {
 		m.beat(p, now)
 	}
-	m.disk.announced = true
 }
 
 func (m *Monitor) beat(p *watched, now time.Duration) {
-	var seen sighting
-	if p.current.run == p.run { // Otherwise a whole run may lie between that sighting and the present one.
-		seen = p.previous
-	}
 	m.events.Send(p.node, &wire.Beat{
 		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
-		WitnessedRun: seen.run, WitnessedGeneration: seen.generation, Unsure: seen.unsure,
+		EarlierGeneration: p.earlierGeneration,
 	})
-}
-
-// setSilent is setDown for what takes a while to notice, and longer for some peers than others.
-func (m *Monitor) setSilent(p *watched, down bool, now time.Duration) {
-	fell := down && !p.Down
-	if m.setDown(p, down, now); fell {
-		p.togetherUntil = now + 2*m.silence
-	}
 }
 
 func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
 	if p.Down != down {
-		// Beats that a cut held back bring a peer up for a moment. That is still one absence.
-		if down && (p.downAt == 0 || now-p.Since > 2*m.silence) {
-			p.downAt = now
-		}
-		p.Down, p.Since = down, now
+		p.Down, p.Disconnected, p.Since = down, false, now
 		m.events.Changed(p.node, p.Peer)
 	}
 }

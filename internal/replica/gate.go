@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -19,8 +20,8 @@ import (
 //     votes only for a log that reaches the floor: the latest entry reported.
 //  3. Whole. Its own log has reached the floor, and the gate is gone.
 //
-// If a voter is away, a witness can vouch for the disk instead (package
-// liveness). Failing both, the shard waits, and reports for whom.
+// If a voter is away, a pledge can stand in for its answer (pledge.go).
+// Failing both, the shard waits, and reports for whom.
 // model/restart.pml checks this rule.
 
 const (
@@ -58,6 +59,12 @@ func (g *gate) floor() (floor position) {
 		}
 	}
 	return floor
+}
+
+func (g *gate) hearOf(group *wire.Group) {
+	if group.GetIndex() > g.group.GetIndex() {
+		g.group = group.CloneVT()
+	}
 }
 
 func (r *replica) newestGroup() *wire.Group {
@@ -105,15 +112,36 @@ func (r *replica) addOthers(to []*api.Member, members ...*api.Member) []*api.Mem
 // a log that this one has yet to reach. A store that is gone holds nothing that
 // could still be learned.
 func (r *replica) waitingFor() (nodes []uint32) {
+	standIn := r.standIn()
 	for _, v := range r.gateVoters() {
 		answer := r.gate.answers[v.Replica]
-		missing := answer == nil && !r.gate.ajar
+		missing := answer == nil && !r.gate.ajar && v.Replica != standIn.GetFrom()
 		ahead := r.gate.ajar && answer != nil && r.lastEntry().before(reported(answer)) && r.set.Peer(v.Node).Down
 		if (missing || ahead) && !r.gone(v.Node) {
 			nodes = append(nodes, v.Node)
 		}
 	}
+	if len(nodes) == 1 && r.set.Peer(nodes[0]).Down && r.gate.shut() && r.neverVoted() {
+		return nil
+	}
 	return nodes
+}
+
+// neverVoted reports whether a majority knows this replica only as a learner.
+// Then no promotion of it has committed, and nothing that it said has counted.
+func (r *replica) neverVoted() bool {
+	voters, answered := r.newestGroup().Voters, 0
+	for _, v := range voters {
+		if r.gate.answers[v.Replica].GetGroup().GetIndex() > 0 {
+			answered++
+		}
+	}
+	for _, promoted := range r.gate.promoted {
+		if slices.ContainsFunc(promoted, func(c *wire.GroupChange) bool { return c.Member.Replica == r.id }) {
+			return false
+		}
+	}
+	return memberOf(voters, r.id) == nil && answered > len(voters)/2
 }
 
 // gone reports whether to go on without a node's store. If this disk is known to
@@ -138,7 +166,7 @@ func (r *replica) tickGate(now time.Duration) {
 		r.gate.askAt = now + gateAskInterval
 		// The catalog's members too: this disk's voters may all have moved on.
 		for _, m := range r.addOthers(r.gateVoters(), r.set.View().Shard(r.shard).GetMembers()...) {
-			query := &wire.GateQuery{To: m.Replica, Run: r.set.Run, PlacementVersion: r.newestGroup().PlacementVersion}
+			query := &wire.GateQuery{From: r.id, To: m.Replica, Run: r.set.Run, PlacementVersion: r.newestGroup().PlacementVersion}
 			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_GateQuery{GateQuery: query}})
 		}
 		if r.gate.ajar {
@@ -149,19 +177,27 @@ func (r *replica) tickGate(now time.Duration) {
 }
 
 func (r *replica) answerGate(from uint32, q *wire.GateQuery) {
-	r.flush() // The log must hold all that Raft does.
+	r.pledges.ticket = r.unique() // No pledge of the asker's last run may arrive after this answer.
+	r.flush()                     // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
 	if unapplied := status.GetCommit() - r.applied.Index; unapplied > maxUnapplied || unapplied > 0 && r.gate.shut() {
 		return // It is still replaying its log, and will be asked again.
 	}
-	answer := &wire.GateAnswer{From: r.id, Run: q.Run, Term: status.GetTerm(), Group: r.applied.Group, Promoted: r.promoted()}
+	answer := r.state()
+	answer.Run, answer.Pledge = q.Run, r.pledges.held[q.From]
+	r.send(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: answer}})
+}
+
+func (r *replica) state() *wire.GateAnswer {
+	state := &wire.GateAnswer{From: r.id, Term: r.raft.BasicStatus().GetTerm(), Group: r.applied.Group}
+	state.Promoted, state.Removed = r.changesAfter(r.applied.Index)
 	// Whatever committed entries a learner holds, some voter reports too. And since
 	// it cannot campaign, a floor that only it had reached would block everyone.
 	if memberOf(r.applied.Group.Voters, r.id) != nil {
 		last := r.lastEntry()
-		answer.LastTerm, answer.LastIndex = last.term, last.index
+		state.LastTerm, state.LastIndex = last.term, last.index
 	}
-	r.send(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: answer}})
+	return state
 }
 
 // answerForStranger says "nothing" for a replica that this node has yet to hear of.
@@ -178,10 +214,12 @@ func (r *replica) gateAnswered(a *wire.GateAnswer) {
 	if g == nil || a.Run != r.set.Run {
 		return
 	}
-	if a.Group.GetIndex() > g.group.GetIndex() {
-		g.group = a.Group.CloneVT()
-	}
+	g.hearOf(a.Group)
 	g.promoted[a.From] = a.Promoted
+	if own := a.Pledge.GetState(); own != nil && g.answers[a.From] == nil {
+		g.hearOf(own.Group)
+		g.promoted[r.id] = append(g.promoted[r.id], own.Promoted...)
+	}
 	old := g.answers[a.From]
 	if old == nil && !g.ajar || old != nil && reported(a).before(reported(old)) {
 		g.answers[a.From] = a.CloneVT()
@@ -195,6 +233,10 @@ func (r *replica) tryGate() {
 		status := r.raft.BasicStatus()
 		if len(r.waitingFor()) > 0 || r.applied.Index < status.GetCommit() {
 			return
+		}
+		r.pledges.given = r.inheritedPledge()
+		if a := r.standIn(); a != nil && g.answers[a.From] == nil {
+			g.answers[a.From] = a
 		}
 		term, vote := status.GetTerm(), status.GetVote()
 		for _, a := range g.answers {
@@ -215,16 +257,9 @@ func (r *replica) tryGate() {
 
 func (r *replica) checkFloor() {
 	if g := r.gate; g != nil && g.ajar && !r.lastEntry().before(g.floor()) {
-		r.becomeWhole()
+		r.gate = nil
+		r.after(0, r.reviewPledges) // Not now: Raft's messages may be half stored.
 	}
-}
-
-// becomeWhole logs that the gate is passed, after the entries that passed it.
-func (r *replica) becomeWhole() {
-	r.gate = nil
-	r.showTerm()
-	r.meta.WholeInRun = r.set.Run
-	r.log.SetMeta(wire.Encode(r.meta))
 }
 
 // checkMatch guards against a leader that remembers an acknowledgement which

@@ -71,23 +71,26 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 	}
 }
 
-// promoted returns the changes not yet applied that make a member a voter.
-func (r *replica) promoted() (changes []*wire.GroupChange) {
-	for next := r.applied.Index + 1; next <= r.log.LastIndex(); {
+// changesAfter returns whom the entries after an index make voters, and whom they remove.
+func (r *replica) changesAfter(index uint64) (promoted []*wire.GroupChange, removed []uint64) {
+	for next := index + 1; next <= r.log.LastIndex(); {
 		entries, err := r.log.Entries(next, r.log.LastIndex()+1, 1<<20)
 		if err != nil {
 			r.set.Fatal(err)
 		}
 		for _, e := range entries {
 			if e.GetType() == raftpb.EntryConfChange {
-				if cc, change := groupChange(e); cc.GetType() == raftpb.ConfChangeAddNode {
-					changes = append(changes, change)
+				switch cc, change := groupChange(e); cc.GetType() {
+				case raftpb.ConfChangeAddNode:
+					promoted = append(promoted, change)
+				case raftpb.ConfChangeRemoveNode:
+					removed = append(removed, change.Member.Replica)
 				}
 			}
 		}
 		next += uint64(len(entries))
 	}
-	return changes
+	return promoted, removed
 }
 
 // move takes the next step towards what the catalog wants, if there is one.
@@ -197,6 +200,9 @@ func (r *replica) report() *wire.Report {
 		if nodes := r.waitingFor(); len(nodes) > 0 || r.gate.shut() {
 			return &wire.Report{Shard: r.shard, WaitingFor: nodes}
 		}
+	}
+	if node := r.awaitedWitness(); node != 0 && r.leader == 0 {
+		return &wire.Report{Shard: r.shard, WaitingFor: []uint32{node}}
 	}
 	t := r.term
 	if t == nil || t.leader == nil {

@@ -49,14 +49,15 @@ type replica struct {
 	dirty   bool
 	closed  bool
 
-	gate *gate // nil once the replica is known to have forgotten nothing
-	term *term // nil unless it leads
+	gate    *gate // nil once the replica is known to have forgotten nothing
+	term    *term // nil unless it leads
+	pledges pledges
 	election
 	requests
 	incoming *incoming
 }
 
-func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
+func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta, whole bool) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.load()
 	if r.applied.Index+1 < log.FirstIndex() || r.applied.Index > log.LastIndex() {
@@ -66,11 +67,13 @@ func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
 		log.Reset(r.applied.Index, r.applied.Term)
 		term, vote, _ := log.HardState()
 		log.SetHardState(max(term, r.applied.Term), vote, r.applied.Index)
-		meta.WholeInRun = 0
-		log.SetMeta(wire.Encode(meta))
 	}
-	if meta.WholeInRun != s.Run {
+	r.pledges.held, r.pledges.ticket = map[uint64]*wire.Pledge{}, r.unique()
+	if !whole {
 		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}, promoted: map[uint64][]*wire.GroupChange{}}
+		// The last run may have applied these, for the commit index is not synced by itself.
+		_, _, commit := log.HardState()
+		r.gate.promoted[r.id], _ = r.changesAfter(max(commit, r.applied.Index))
 	}
 	r.startRaft()
 	return r
@@ -135,7 +138,11 @@ func (r *replica) touch() {
 }
 
 // step passes a message to Raft, which refuses only those from strangers.
+// All of them come this way, so here a pledge is kept.
 func (r *replica) step(m *raftpb.Message) {
+	if r.ignores(m.GetFrom()) {
+		return
+	}
 	_ = r.raft.Step(m)
 	r.touch()
 	if r.term != nil && m.GetTerm() > r.term.number && r.raft.BasicStatus().RaftState != raft.StateLeader {
@@ -149,6 +156,10 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 		r.answerGate(from, body.GateQuery)
 	case *wire.Envelope_GateAnswer:
 		r.gateAnswered(body.GateAnswer)
+	case *wire.Envelope_PledgeStep:
+		if body.PledgeStep.To == r.id {
+			r.receiveStep(from, body.PledgeStep)
+		}
 	}
 	if r.gate.shut() {
 		return
@@ -179,6 +190,9 @@ func (r *replica) tick() {
 	r.tickIncoming(now)
 	if r.gate != nil {
 		r.tickGate(now)
+	}
+	if now >= r.pledges.retryAt {
+		r.reviewPledges()
 	}
 	if r.term != nil {
 		r.term.tick(now)

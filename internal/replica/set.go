@@ -7,6 +7,7 @@
 //	replica.go     opening, Raft's messages, and storing and applying entries
 //	election.go    when to campaign and to send heartbeats; idle shards are silent
 //	gate.go        the restart rule
+//	pledge.go      how the gate does without a voter that is away
 //	term.go        what a Leader may do: propose and confirm
 //	serve.go       requests, their deadlines, and who answers them
 //	snapshot.go    streaming a shard's state to a replica that is far behind
@@ -76,7 +77,7 @@ func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*repli
 // Recover opens a replica that the last run left. It starts behind the gate.
 func (s *Set) Recover(log *raftlog.Log, meta *wire.ReplicaMeta) {
 	s.Logs.Adopt(log)
-	s.add(log, meta)
+	s.add(log, meta, false)
 }
 
 // Prune removes the replicas that a view no longer lists. The view must be on
@@ -106,9 +107,6 @@ func (s *Set) Fill(mine func(shard uint32) bool) {
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	log := s.Logs.Create(m.Replica)
 	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
-	if m.Run == s.Run {
-		meta.WholeInRun = s.Run
-	}
 	if memberOf(sh.Founders, m.Replica) != nil {
 		// Founders start after entry 1, so whoever joins later needs a snapshot
 		// and learns the group from it.
@@ -117,11 +115,11 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 		log.SetHardState(1, 0, 1)
 	}
 	log.SetMeta(wire.Encode(meta))
-	s.add(log, meta)
+	s.add(log, meta, m.Run == s.Run) // One that was made for an earlier run may have lived in it, and been forgotten.
 }
 
-func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) {
-	r := open(s, log, meta)
+func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta, whole bool) {
+	r := open(s, log, meta, whole)
 	s.byShard[r.shard] = r
 	at, _ := slices.BinarySearchFunc(s.replicas, r, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
 	s.replicas = slices.Insert(s.replicas, at, r)
@@ -152,24 +150,19 @@ func (s *Set) Receive(from uint32, e *wire.Envelope) {
 	}
 }
 
-// PeerDown starts elections for the shards that a node led.
-func (s *Set) PeerDown(node uint32) {
+// PeerChanged starts elections for the shards that a node led if it has just
+// gone down, and makes or ends the pledges about it.
+func (s *Set) PeerChanged(node uint32, wentDown bool) {
 	for _, r := range s.replicas {
-		r.peerDown(node)
-	}
-}
-
-// Vouched opens the gate for the replicas that were whole in the given run.
-func (s *Set) Vouched(run uint64) {
-	for _, r := range s.replicas {
-		if r.gate != nil && r.meta.WholeInRun == run {
-			r.becomeWhole()
+		if wentDown {
+			r.peerDown(node)
 		}
+		r.reviewPledges()
 	}
 }
 
-// Objected notes that this disk is known to be old.
-func (s *Set) Objected() { s.oldDisk = true }
+// DiskIsOld notes that this disk is known to be old.
+func (s *Set) DiskIsOld() { s.oldDisk = true }
 
 // Stop makes every replica hand its leadership over.
 func (s *Set) Stop() { s.stopping = true }
@@ -180,6 +173,13 @@ func (s *Set) CanHandOver() bool {
 		return r.term != nil && slices.ContainsFunc(r.applied.Group.Voters, func(v *api.Member) bool {
 			return v.Replica != r.id && !s.Peer(v.Node).Down && !s.Peer(v.Node).Stopping
 		})
+	})
+}
+
+// AtGate reports whether some replica is behind a shut gate, and waits for no node that is down.
+func (s *Set) AtGate() bool {
+	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		return r.gate.shut() && !slices.ContainsFunc(r.waitingFor(), func(node uint32) bool { return s.Peer(node).Down })
 	})
 }
 

@@ -65,7 +65,10 @@ func (g gateway) Catalog(ctx context.Context) (*api.Delta, error) {
 
 // readyz says whether this node takes requests, which it does while the catalog is down.
 func (s *Server) readyz(w http.ResponseWriter, _ *http.Request) {
-	_, err := s.attached()
+	b, err := s.attached()
+	if err == nil && !b.Host.Started() {
+		err = api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
+	}
 	if s.stopping.Load() {
 		err = api.Errorf(api.Error_UNAVAILABLE, "this node is stopping")
 	}

@@ -57,6 +57,7 @@ type Host interface {
 	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Reports() (reports []*wire.Report, replicas int)
 	GiveUp(node uint32)
+	Started() bool
 }
 
 // Backend is the part of a node that exists only once it has a cluster.

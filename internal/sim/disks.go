@@ -3,15 +3,10 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The faults that lose a disk's contents. A schedule has at most one, and it
 // befalls the world's suspect.
-
-// After a pause this long, a node must know that it is no witness any more.
-const longPause = 600 * time.Millisecond
 
 // oldDisk copies the disk, and later starts the node from the copy. Often it
 // sets the trap that the restart gate is there for: one node misses what the
@@ -35,10 +30,6 @@ func (w *world) oldDisk() {
 			others[1].takeAway(time.Second + w.upTo(longest))
 		}
 		m.keepDown(w.upTo(time.Second), w.chance(50))
-		if w.inWindow(old) {
-			w.note("the copy is not used: a witness could not tell it from the real disk")
-			return
-		}
 		w.note("the disk of %s is replaced by its copy", m)
 		m.disk = old
 		w.stats.OldDisks++
@@ -53,36 +44,6 @@ func (m *machine) takeAway(d time.Duration) {
 		m.cut(m.String()+" is cut off", d, func(from, to *machine) bool { return from == m || to == m })
 	default:
 		m.keepDown(d, m.chance(50))
-	}
-}
-
-// inWindow reports whether some running peer has heard nothing later than a
-// copy. That is the window which docs/design.md admits to.
-func (w *world) inWindow(old *disk) bool {
-	meta := &wire.NodeMeta{}
-	if logs := w.openLogs(old).Logs(); len(logs) > 0 && logs[0].ID() == 0 {
-		wire.MustDecode(meta, logs[0].Meta())
-	}
-	return slices.ContainsFunc(w.machines, func(m *machine) bool {
-		if m.process == nil || m.process.sighting == nil {
-			return false
-		}
-		heard := m.process.sighting
-		return heard.Run == meta.Run && heard.Generation <= meta.Generation
-	})
-}
-
-// overhear notes the suspect's beats.
-func (p *process) overhear(to *process, data []byte) {
-	if p.machine != p.suspect || p.healed || to.thawAt-p.now > longPause {
-		return
-	}
-	var frame wire.Frame
-	wire.MustDecode(&frame, data)
-	for _, e := range frame.Envelopes {
-		if beat := e.GetBeat(); beat != nil {
-			to.sighting = beat.CloneVT()
-		}
 	}
 }
 

@@ -135,9 +135,6 @@ func (m *machine) freeze(d time.Duration) {
 	if p := m.process; p != nil {
 		m.note("for %v: %s is frozen", d, m)
 		p.freeze(d)
-		if d > longPause {
-			p.sighting = nil
-		}
 		if m.chance(50) {
 			m.cut("what is sent to it is lost", d, func(_, to *machine) bool { return to == m })
 		}

@@ -61,9 +61,6 @@ type process struct {
 	// These keep the schedule from filling with repeats.
 	turnDue, syncDue bool
 	alarmAt          time.Duration
-
-	// sighting is the last beat of the world's suspect that was sent to this process.
-	sighting *wire.Beat
 }
 
 func (w *world) newDisk() *disk {

@@ -48,7 +48,6 @@ func (p *process) Send(node uint32, frame []byte) {
 	case q == nil:
 		p.later(p.latency(), func() { p.host.Disconnected(node) })
 	default:
-		p.overhear(q, frame)
 		p.deliver(l, q, frame)
 		if l.noisy > 0 && p.chance(20) {
 			p.deliver(l, q, frame)

@@ -94,6 +94,7 @@ type Envelope struct {
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
 	//	*Envelope_Beat
+	//	*Envelope_PledgeStep
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -266,6 +267,15 @@ func (x *Envelope) GetBeat() *Beat {
 	return nil
 }
 
+func (x *Envelope) GetPledgeStep() *PledgeStep {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_PledgeStep); ok {
+			return x.PledgeStep
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -306,6 +316,10 @@ type Envelope_Beat struct {
 	Beat *Beat `protobuf:"bytes,12,opt,name=beat,proto3,oneof"`
 }
 
+type Envelope_PledgeStep struct {
+	PledgeStep *PledgeStep `protobuf:"bytes,15,opt,name=pledge_step,json=pledgeStep,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Confirm) isEnvelope_Body() {}
@@ -323,6 +337,8 @@ func (*Envelope_SnapshotChunk) isEnvelope_Body() {}
 func (*Envelope_SnapshotAck) isEnvelope_Body() {}
 
 func (*Envelope_Beat) isEnvelope_Body() {}
+
+func (*Envelope_PledgeStep) isEnvelope_Body() {}
 
 // Request is anything that can be asked of a shard.
 type Request struct {
@@ -969,7 +985,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xe0\x05\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xa0\x06\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -990,7 +1006,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x12+\n" +
-	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beatB\x06\n" +
+	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12>\n" +
+	"\vpledge_step\x18\x0f \x01(\v2\x1b.ledgerline.wire.PledgeStepH\x00R\n" +
+	"pledgeStepB\x06\n" +
 	"\x04body\"\xb3\a\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
@@ -1061,32 +1079,33 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),    // 10: ledgerline.wire.SnapshotChunk
 	(*SnapshotAck)(nil),      // 11: ledgerline.wire.SnapshotAck
 	(*Beat)(nil),             // 12: ledgerline.wire.Beat
-	(*api.WriteRequest)(nil), // 13: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),   // 14: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),  // 15: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil), // 16: ledgerline.v1.QueryRequest
-	(*Read)(nil),             // 17: ledgerline.wire.Read
-	(*Fetch)(nil),            // 18: ledgerline.wire.Fetch
-	(*Feed)(nil),             // 19: ledgerline.wire.Feed
-	(*Intent)(nil),           // 20: ledgerline.wire.Intent
-	(*Chunk)(nil),            // 21: ledgerline.wire.Chunk
-	(*api.Spread)(nil),       // 22: ledgerline.v1.Spread
-	(*Sample)(nil),           // 23: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),   // 24: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),           // 25: ledgerline.wire.Expect
-	(*Inspect)(nil),          // 26: ledgerline.wire.Inspect
-	(*Repair)(nil),           // 27: ledgerline.wire.Repair
-	(*api.Error)(nil),        // 28: ledgerline.v1.Error
-	(*api.WriteReply)(nil),   // 29: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),     // 30: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),    // 31: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),   // 32: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),        // 33: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),      // 34: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),      // 35: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),     // 36: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),      // 37: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),     // 38: ledgerline.wire.InspectReply
+	(*PledgeStep)(nil),       // 13: ledgerline.wire.PledgeStep
+	(*api.WriteRequest)(nil), // 14: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),   // 15: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),  // 16: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil), // 17: ledgerline.v1.QueryRequest
+	(*Read)(nil),             // 18: ledgerline.wire.Read
+	(*Fetch)(nil),            // 19: ledgerline.wire.Fetch
+	(*Feed)(nil),             // 20: ledgerline.wire.Feed
+	(*Intent)(nil),           // 21: ledgerline.wire.Intent
+	(*Chunk)(nil),            // 22: ledgerline.wire.Chunk
+	(*api.Spread)(nil),       // 23: ledgerline.v1.Spread
+	(*Sample)(nil),           // 24: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),   // 25: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),           // 26: ledgerline.wire.Expect
+	(*Inspect)(nil),          // 27: ledgerline.wire.Inspect
+	(*Repair)(nil),           // 28: ledgerline.wire.Repair
+	(*api.Error)(nil),        // 29: ledgerline.v1.Error
+	(*api.WriteReply)(nil),   // 30: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),     // 31: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),    // 32: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),   // 33: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),        // 34: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),      // 35: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),      // 36: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),     // 37: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),      // 38: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),     // 39: ledgerline.wire.InspectReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1100,41 +1119,42 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	10, // 8: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
 	11, // 9: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
 	12, // 10: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
-	13, // 11: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	14, // 12: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	15, // 13: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	16, // 14: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	17, // 15: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	18, // 16: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	19, // 17: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	20, // 18: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	21, // 19: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	16, // 20: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	22, // 21: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	23, // 22: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	24, // 23: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	3,  // 24: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	25, // 25: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	26, // 26: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	27, // 27: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	16, // 28: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	28, // 29: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	29, // 30: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	30, // 31: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	31, // 32: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	32, // 33: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	33, // 34: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	19, // 35: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	34, // 36: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	35, // 37: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	36, // 38: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	37, // 39: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	38, // 40: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 11: ledgerline.wire.Envelope.pledge_step:type_name -> ledgerline.wire.PledgeStep
+	14, // 12: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	15, // 13: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	16, // 14: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	17, // 15: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	18, // 16: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	19, // 17: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	20, // 18: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	21, // 19: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	22, // 20: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	17, // 21: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	23, // 22: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	24, // 23: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	25, // 24: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	3,  // 25: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	26, // 26: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	27, // 27: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	28, // 28: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	17, // 29: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	29, // 30: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	30, // 31: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	31, // 32: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	32, // 33: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	33, // 34: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	34, // 35: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	20, // 36: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	35, // 37: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	36, // 38: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	37, // 39: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	38, // 40: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	39, // 41: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1156,6 +1176,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
 		(*Envelope_Beat)(nil),
+		(*Envelope_PledgeStep)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Write)(nil),

@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PledgeStep_Kind int32
+
+const (
+	PledgeStep_OFFER       PledgeStep_Kind = 0
+	PledgeStep_GIVE        PledgeStep_Kind = 1
+	PledgeStep_ASK_RELEASE PledgeStep_Kind = 2
+	PledgeStep_RELEASE     PledgeStep_Kind = 3
+)
+
+// Enum value maps for PledgeStep_Kind.
+var (
+	PledgeStep_Kind_name = map[int32]string{
+		0: "OFFER",
+		1: "GIVE",
+		2: "ASK_RELEASE",
+		3: "RELEASE",
+	}
+	PledgeStep_Kind_value = map[string]int32{
+		"OFFER":       0,
+		"GIVE":        1,
+		"ASK_RELEASE": 2,
+		"RELEASE":     3,
+	}
+)
+
+func (x PledgeStep_Kind) Enum() *PledgeStep_Kind {
+	p := new(PledgeStep_Kind)
+	*p = x
+	return p
+}
+
+func (x PledgeStep_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PledgeStep_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (PledgeStep_Kind) Type() protoreflect.EnumType {
+	return &file_internal_wire_replica_proto_enumTypes[0]
+}
+
+func (x PledgeStep_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PledgeStep_Kind.Descriptor instead.
+func (PledgeStep_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,8 +601,6 @@ type ReplicaMeta struct {
 	Kind  api.Shard_Kind         `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.v1.Shard_Kind" json:"kind,omitempty"`
 	// The key space that holds its state.
 	Space uint64 `protobuf:"varint,3,opt,name=space,proto3" json:"space,omitempty"`
-	// The run of this node in which it was last known to have forgotten nothing.
-	WholeInRun uint64 `protobuf:"fixed64,4,opt,name=whole_in_run,json=wholeInRun,proto3" json:"whole_in_run,omitempty"`
 	// The catalog version that told this node of it.
 	BornVersion uint64 `protobuf:"varint,5,opt,name=born_version,json=bornVersion,proto3" json:"born_version,omitempty"`
 	// The group that it starts from, if it is one of the shard's founders.
@@ -610,13 +660,6 @@ func (x *ReplicaMeta) GetSpace() uint64 {
 	return 0
 }
 
-func (x *ReplicaMeta) GetWholeInRun() uint64 {
-	if x != nil {
-		return x.WholeInRun
-	}
-	return 0
-}
-
 func (x *ReplicaMeta) GetBornVersion() uint64 {
 	if x != nil {
 		return x.BornVersion
@@ -634,7 +677,6 @@ func (x *ReplicaMeta) GetFounders() *Group {
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
 type NodeMeta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -670,13 +712,6 @@ func (*NodeMeta) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *NodeMeta) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
 func (x *NodeMeta) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -692,6 +727,7 @@ type GateQuery struct {
 	// That of the newest group that the asker knows. A node whose catalog is
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	From             uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -747,6 +783,13 @@ func (x *GateQuery) GetPlacementVersion() uint64 {
 	return 0
 }
 
+func (x *GateQuery) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 type GateAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	From      uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -756,7 +799,11 @@ type GateAnswer struct {
 	LastIndex uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Group     *Group                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	// Those whom entries not yet applied make voters. Others may know them as such.
-	Promoted      []*GroupChange `protobuf:"bytes,7,rep,name=promoted,proto3" json:"promoted,omitempty"`
+	Promoted []*GroupChange `protobuf:"bytes,7,rep,name=promoted,proto3" json:"promoted,omitempty"`
+	// Those whom such entries remove.
+	Removed []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// What an earlier run of the asker pledged, if it has not been released.
+	Pledge        *Pledge `protobuf:"bytes,9,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +887,152 @@ func (x *GateAnswer) GetPromoted() []*GroupChange {
 	return nil
 }
 
+func (x *GateAnswer) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *GateAnswer) GetPledge() *Pledge {
+	if x != nil {
+		return x.Pledge
+	}
+	return nil
+}
+
+// Pledge is a replica's word that it ignores an absent voter, and where it stood when it began to.
+type Pledge struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Absent uint64                 `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`
+	// What it would have answered at a gate.
+	State         *GateAnswer `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pledge) Reset() {
+	*x = Pledge{}
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pledge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pledge) ProtoMessage() {}
+
+func (x *Pledge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
+func (*Pledge) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Pledge) GetAbsent() uint64 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
+func (x *Pledge) GetState() *GateAnswer {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// PledgeStep passes between a replica and its witness.
+type PledgeStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  PledgeStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.PledgeStep_Kind" json:"kind,omitempty"`
+	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// GIVE repeats the number of its OFFER, and RELEASE that of its ASK_RELEASE.
+	Number        uint64  `protobuf:"fixed64,4,opt,name=number,proto3" json:"number,omitempty"`
+	Pledge        *Pledge `protobuf:"bytes,5,opt,name=pledge,proto3" json:"pledge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PledgeStep) Reset() {
+	*x = PledgeStep{}
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PledgeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PledgeStep) ProtoMessage() {}
+
+func (x *PledgeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PledgeStep.ProtoReflect.Descriptor instead.
+func (*PledgeStep) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PledgeStep) GetKind() PledgeStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return PledgeStep_OFFER
+}
+
+func (x *PledgeStep) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *PledgeStep) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *PledgeStep) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PledgeStep) GetPledge() *Pledge {
+	if x != nil {
+		return x.Pledge
+	}
+	return nil
+}
+
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -856,7 +1049,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1061,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1074,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetFrom() uint64 {
@@ -951,7 +1144,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1156,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1169,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1010,23 +1203,19 @@ type Beat struct {
 	Hearing bool `protobuf:"varint,3,opt,name=hearing,proto3" json:"hearing,omitempty"`
 	// The sender shares a shard with the receiver, and wants beats in return.
 	Wanted bool `protobuf:"varint,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	// The sender has watched this earlier run of the receiver without a break,
-	// and last heard it announce this generation.
-	WitnessedRun        uint64 `protobuf:"fixed64,5,opt,name=witnessed_run,json=witnessedRun,proto3" json:"witnessed_run,omitempty"`
-	WitnessedGeneration uint64 `protobuf:"varint,6,opt,name=witnessed_generation,json=witnessedGeneration,proto3" json:"witnessed_generation,omitempty"`
+	// The last generation that the sender heard from the receiver's run before heard_run.
+	EarlierGeneration uint64 `protobuf:"varint,6,opt,name=earlier_generation,json=earlierGeneration,proto3" json:"earlier_generation,omitempty"`
 	// The run of the receiver that the sender last heard.
 	HeardRun uint64 `protobuf:"fixed64,7,opt,name=heard_run,json=heardRun,proto3" json:"heard_run,omitempty"`
 	// The sender is about to stop, and wants no leadership.
-	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	// The witness may have been cut off since, so it can object but not vouch.
-	Unsure        bool `protobuf:"varint,9,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Stopping      bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1227,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1240,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Beat) GetRun() uint64 {
@@ -1082,16 +1271,9 @@ func (x *Beat) GetWanted() bool {
 	return false
 }
 
-func (x *Beat) GetWitnessedRun() uint64 {
+func (x *Beat) GetEarlierGeneration() uint64 {
 	if x != nil {
-		return x.WitnessedRun
-	}
-	return 0
-}
-
-func (x *Beat) GetWitnessedGeneration() uint64 {
-	if x != nil {
-		return x.WitnessedGeneration
+		return x.EarlierGeneration
 	}
 	return 0
 }
@@ -1106,13 +1288,6 @@ func (x *Beat) GetHeardRun() uint64 {
 func (x *Beat) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
-	}
-	return false
-}
-
-func (x *Beat) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
 	}
 	return false
 }
@@ -1162,24 +1337,22 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xe1\x01\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xbf\x01\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
-	"\x05space\x18\x03 \x01(\x04R\x05space\x12 \n" +
-	"\fwhole_in_run\x18\x04 \x01(\x06R\n" +
-	"wholeInRun\x12!\n" +
+	"\x05space\x18\x03 \x01(\x04R\x05space\x12!\n" +
 	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
-	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\"<\n" +
-	"\bNodeMeta\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
+	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\"*\n" +
+	"\bNodeMeta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"Z\n" +
+	"generation\"n\n" +
 	"\tGateQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12+\n" +
-	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\"\xea\x01\n" +
+	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\"\xb5\x02\n" +
 	"\n" +
 	"GateAnswer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x10\n" +
@@ -1189,7 +1362,24 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12,\n" +
 	"\x05group\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x128\n" +
-	"\bpromoted\x18\a \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\"\xbf\x01\n" +
+	"\bpromoted\x18\a \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\x12\x18\n" +
+	"\aremoved\x18\b \x03(\x04R\aremoved\x12/\n" +
+	"\x06pledge\x18\t \x01(\v2\x17.ledgerline.wire.PledgeR\x06pledge\"S\n" +
+	"\x06Pledge\x12\x16\n" +
+	"\x06absent\x18\x01 \x01(\x04R\x06absent\x121\n" +
+	"\x05state\x18\x02 \x01(\v2\x1b.ledgerline.wire.GateAnswerR\x05state\"\xea\x01\n" +
+	"\n" +
+	"PledgeStep\x124\n" +
+	"\x04kind\x18\x01 \x01(\x0e2 .ledgerline.wire.PledgeStep.KindR\x04kind\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\x12/\n" +
+	"\x06pledge\x18\x05 \x01(\v2\x17.ledgerline.wire.PledgeR\x06pledge\"9\n" +
+	"\x04Kind\x12\t\n" +
+	"\x05OFFER\x10\x00\x12\b\n" +
+	"\x04GIVE\x10\x01\x12\x0f\n" +
+	"\vASK_RELEASE\x10\x02\x12\v\n" +
+	"\aRELEASE\x10\x03\"\xbf\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1202,19 +1392,17 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\x93\x02\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xd2\x01\n" +
 	"\x04Beat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
-	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12#\n" +
-	"\rwitnessed_run\x18\x05 \x01(\x06R\fwitnessedRun\x121\n" +
-	"\x14witnessed_generation\x18\x06 \x01(\x04R\x13witnessedGeneration\x12\x1b\n" +
+	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12-\n" +
+	"\x12earlier_generation\x18\x06 \x01(\x04R\x11earlierGeneration\x12\x1b\n" +
 	"\theard_run\x18\a \x01(\x06R\bheardRun\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstopping\x12\x16\n" +
-	"\x06unsure\x18\t \x01(\bR\x06unsureB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\bstopping\x18\b \x01(\bR\bstoppingB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once
@@ -1228,40 +1416,48 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(*RaftMessage)(nil),   // 0: ledgerline.wire.RaftMessage
-	(*RaftEntry)(nil),     // 1: ledgerline.wire.RaftEntry
-	(*Confirm)(nil),       // 2: ledgerline.wire.Confirm
-	(*Claim)(nil),         // 3: ledgerline.wire.Claim
-	(*Group)(nil),         // 4: ledgerline.wire.Group
-	(*GroupChange)(nil),   // 5: ledgerline.wire.GroupChange
-	(*Applied)(nil),       // 6: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),   // 7: ledgerline.wire.ReplicaMeta
-	(*NodeMeta)(nil),      // 8: ledgerline.wire.NodeMeta
-	(*GateQuery)(nil),     // 9: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),    // 10: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil), // 11: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 12: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),          // 13: ledgerline.wire.Beat
-	(*api.Member)(nil),    // 14: ledgerline.v1.Member
-	(api.Shard_Kind)(0),   // 15: ledgerline.v1.Shard.Kind
+	(PledgeStep_Kind)(0),  // 0: ledgerline.wire.PledgeStep.Kind
+	(*RaftMessage)(nil),   // 1: ledgerline.wire.RaftMessage
+	(*RaftEntry)(nil),     // 2: ledgerline.wire.RaftEntry
+	(*Confirm)(nil),       // 3: ledgerline.wire.Confirm
+	(*Claim)(nil),         // 4: ledgerline.wire.Claim
+	(*Group)(nil),         // 5: ledgerline.wire.Group
+	(*GroupChange)(nil),   // 6: ledgerline.wire.GroupChange
+	(*Applied)(nil),       // 7: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),   // 8: ledgerline.wire.ReplicaMeta
+	(*NodeMeta)(nil),      // 9: ledgerline.wire.NodeMeta
+	(*GateQuery)(nil),     // 10: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),    // 11: ledgerline.wire.GateAnswer
+	(*Pledge)(nil),        // 12: ledgerline.wire.Pledge
+	(*PledgeStep)(nil),    // 13: ledgerline.wire.PledgeStep
+	(*SnapshotChunk)(nil), // 14: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),   // 15: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),          // 16: ledgerline.wire.Beat
+	(*api.Member)(nil),    // 17: ledgerline.v1.Member
+	(api.Shard_Kind)(0),   // 18: ledgerline.v1.Shard.Kind
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
-	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	14, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	14, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	14, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	4,  // 4: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	15, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	4,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	4,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	5,  // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
+	17, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	17, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	17, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	5,  // 4: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	18, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	5,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	5,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	12, // 9: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
+	11, // 10: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
+	0,  // 11: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
+	12, // 12: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1274,13 +1470,14 @@ func file_internal_wire_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_replica_proto_goTypes,
 		DependencyIndexes: file_internal_wire_replica_proto_depIdxs,
+		EnumInfos:         file_internal_wire_replica_proto_enumTypes,
 		MessageInfos:      file_internal_wire_replica_proto_msgTypes,
 	}.Build()
 	File_internal_wire_replica_proto = out.File

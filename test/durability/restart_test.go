@@ -18,8 +18,11 @@ func copyRunning(l *lab) (restore func()) {
 
 func copyStopped(l *lab) (restore func()) {
 	l.Terminate(a)
-	defer l.restart(a)
-	return l.backUp(a)
+	restore = l.backUp(a)
+	l.restart(a)
+	// If C went down before that, two would be away at once, and nobody could vouch for A.
+	must(l.t, l.AwaitReady(a))
+	return restore
 }
 
 func empty(l *lab) (restore func()) { return func() { l.wipe(a) } }

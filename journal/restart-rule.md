@@ -64,9 +64,10 @@ cannot tell an old disk of A from a sound one. We gave up the last column, becau
 of three nodes away at once, and the second to stay away. The rule is in `internal/replica/pledge.go`.
 
 **What it changed.** One of our own fault tests restarted A and killed C some 50 ms later, before A had asked. Witnesses served that, and
-pledges wait. `/readyz` now says when a node has had its answers, and the test waits for it, as a rolling restart should.
+pledges wait. So a node now answers its health checks only once it has had its answers (or after 3 s), and the test stands unchanged.
 A review of the first draft found that a pledge must carry the group as well: A and B may have promoted a fourth voter behind C's back.
 The simulation found that a pledge must lapse by the catalog's word: a replica that ignores its leader never applies its witness's removal.
+A fault test found that a new run, which presumes its peers alive, asked for release at once, and was without a pledge until it knew better.
 
 **A wrong guess.** The first run with three terms reported a lost write. The model was wrong: it counted an old entry as committed
 from its own term on, when it was committed only in a later one.

@@ -26,6 +26,8 @@ const (
 // and is presumed alive.
 type Peer struct {
 	Watched bool
+	// Heard means that it has been heard in this run, and is not just presumed alive.
+	Heard bool
 	// Down means silent, disconnected, or deaf to this node.
 	Down bool
 	// Disconnected means down, with a link that broke or could not be made.
@@ -141,8 +143,8 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 	} else if p.deafSince == 0 {
 		p.deafSince = now
 	}
-	if p.Fate != 0 || p.Stopping != beat.Stopping {
-		p.Fate, p.Stopping = 0, beat.Stopping
+	if !p.Heard || p.Fate != 0 || p.Stopping != beat.Stopping {
+		p.Heard, p.Fate, p.Stopping = true, 0, beat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
 	m.compareGenerations(p, beat)

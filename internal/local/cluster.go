@@ -190,9 +190,6 @@ func (c *Cluster) Restart(i int) error {
 	return c.announce(p, "/healthz")
 }
 
-// AwaitReady returns once a node says that it is ready.
-func (c *Cluster) AwaitReady(i int) error { return c.announce(c.process(i), "/readyz") }
-
 // Add starts one more node, and returns its number once it has joined.
 func (c *Cluster) Add() (int, error) {
 	c.mu.Lock()

@@ -114,10 +114,10 @@ func (r *replica) seekRelease() {
 	witness := r.member(g.witness)
 	// The catalog drops a replica once its removal has committed. This log may never show that, if the absent voter leads.
 	lapsed := plan != nil && plan.Version >= g.State.Group.PlacementVersion && !g.between(plan.Members)
-	switch {
+	switch absent := r.set.Peer(r.nodeOf(g.Absent)); {
 	case lapsed || witness != nil && r.gone(witness.Node):
 		r.pledges.given = nil
-	case g.release != 0 || !r.set.Peer(r.nodeOf(g.Absent)).Down:
+	case g.release != 0 || absent.Heard && !absent.Down:
 		if g.release == 0 {
 			g.release = r.unique()
 		}

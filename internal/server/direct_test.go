@@ -30,6 +30,8 @@ type heldHost struct {
 	held []func(*wire.Reply)
 }
 
+func (*heldHost) Started() bool { return true }
+
 func (*heldHost) View() *topology.View { return &topology.View{Cluster: 7, Version: 1} }
 
 func (h *heldHost) Submit(_ uint32, _ *wire.Request, respond func(*wire.Reply)) {

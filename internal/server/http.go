@@ -17,6 +17,7 @@ const (
 	httpReadTimeout = 30 * time.Second
 	// httpWriteTimeout outlasts the longest call.
 	httpWriteTimeout = 11 * time.Minute
+	maxStartHold     = 3 * time.Second
 	maxHeaderBytes   = 64 << 10
 )
 
@@ -38,7 +39,7 @@ func (s *Server) newHTTPServer() *http.Server {
 	}))
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
-		Handler:           httpapi.Guard(mux, ownName),
+		Handler:           s.holdAtStart(httpapi.Guard(mux, ownName)),
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       httpReadTimeout,
 		WriteTimeout:      httpWriteTimeout,
@@ -46,6 +47,23 @@ func (s *Server) newHTTPServer() *http.Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
+}
+
+// holdAtStart keeps the first callers of a node that has restarted waiting until it has
+// heard from its peers, as a rule for a tenth of a second. Whoever takes any answer as leave
+// to stop the next node would otherwise have two away at once.
+func (s *Server) holdAtStart(next http.Handler) http.Handler {
+	until := time.Now().Add(maxStartHold)
+	starting := func() bool {
+		b := s.backend.Load()
+		return b == nil && s.Transport.Identity().Cluster != 0 || b != nil && !b.Host.Started()
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for time.Now().Before(until) && starting() {
+			time.Sleep(drainPoll)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // gateway gives the HTTP API the same methods that gRPC has.

@@ -18,11 +18,8 @@ func copyRunning(l *lab) (restore func()) {
 
 func copyStopped(l *lab) (restore func()) {
 	l.Terminate(a)
-	restore = l.backUp(a)
-	l.restart(a)
-	// If C went down before that, two would be away at once, and nobody could vouch for A.
-	must(l.t, l.AwaitReady(a))
-	return restore
+	defer l.restart(a)
+	return l.backUp(a)
 }
 
 func empty(l *lab) (restore func()) { return func() { l.wipe(a) } }

@@ -166,6 +166,7 @@ func (l *leader) pressure(effects []*wire.Effect) (time.Duration, *api.Error) {
 
 func (l *leader) forgetRemovedBuilds() {
 	maps.DeleteFunc(l.feeds, func(_ uint32, f *feed) bool { return l.build(f.build) == nil })
+	maps.DeleteFunc(l.scanners, func(build uint32, _ *scanner) bool { return l.build(build) == nil })
 	maps.DeleteFunc(l.widths, func(build uint32, _ map[string]uint32) bool { return l.build(build) == nil })
 }
 

@@ -30,7 +30,7 @@ type leader struct {
 	feeds  map[uint32]*feed             // by index shard
 	widths map[uint32]map[string]uint32 // by build and value, as first buckets have announced them
 
-	scanning           map[uint32]bool // by build
+	scanners           map[uint32]*scanner // by build
 	defining, trimming bool
 	// Requests that came before the table's definition.
 	early         []*shard.Request
@@ -42,7 +42,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
 		machine: m, term: term, electedAt: term.Now(), records: recent.New(m.options.CacheBytes),
 		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
-		widths: map[uint32]map[string]uint32{}, scanning: map[uint32]bool{},
+		widths: map[uint32]map[string]uint32{}, scanners: map[uint32]*scanner{},
 		ageAt: term.Now() + time.Minute,
 	}
 	l.scheduleTrim()

@@ -45,7 +45,7 @@ const (
 type Options struct {
 	// MaxLogBytes bounds the change log. An index shard that is further behind is rebuilt.
 	MaxLogBytes int64
-	// ChunkRows is how many records a backfill sends at a time.
+	// ChunkRows is how many records a backfill sends at a time, at most.
 	ChunkRows int
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes int
@@ -87,7 +87,7 @@ type build struct {
 // Open makes a base shard's machine.
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
-	options.ChunkRows = cmp.Or(options.ChunkRows, 2048)
+	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastEffect: map[uint32]uint64{}}
 	wire.MustDecode(m.state, state)

@@ -17,59 +17,87 @@ import (
 // A backfill reads the shard once, a chunk at a time, from its present state.
 // Each entry carries its record's version, which settles any race with the
 // change log. The cursor is logged once every destination has the chunk.
+//
+// Two things pace it. The lane spares it only the time that clients leave over,
+// and each destination says when it wants the next chunk.
 
 const (
 	// A chunk is read in slices of so many records, with other work in between.
 	sliceRows     = 128
 	maxChunkBytes = 512 << 10
-	chunkTimeout  = 3 * time.Second
-	// After a failure, the scan waits this long outside the lane's background slots.
+	// A destination applies its part in one go, so no part has more entries than this.
+	maxPartEntries = 512
+	// A scan's first chunk is one slice, and each is so many times the last until they
+	// are full. All sources start together, before any destination could pace them.
+	chunkGrowth  = 4
+	chunkTimeout = 3 * time.Second
+	// After a failure, the scan waits this long.
 	scanRetry = 250 * time.Millisecond
 )
 
+// scanner is what a leader knows of a scan that it is running.
+type scanner struct {
+	busy   bool // with a chunk
+	rows   int  // of the last chunk, or 0 to start small
+	nextAt time.Duration
+}
+
 // chunk is one step of a scan.
 type chunk struct {
+	*scanner
 	build    *build
 	lsn      uint64 // when its first slice was read
 	progress *wire.Scan
 	entries  map[uint32][]*wire.Effect // by destination
-	rows     int
+	read     int
 	size     int
+	full     bool
 	finish   func()
 }
 
 func (l *leader) startScans() {
 	for _, b := range l.builds {
-		if b.State != api.Index_BUILDING || b.Paused || b.scan.Done || l.scanning[b.Build] {
+		if b.State != api.Index_BUILDING || b.scan.Done {
 			continue
 		}
-		l.scanning[b.Build] = true
-		l.term.Background(func(finish func()) {
-			l.readSlice(&chunk{build: b, lsn: l.state.Lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish})
-		})
+		if l.scanners[b.Build] == nil {
+			l.scanners[b.Build] = &scanner{}
+		}
+		switch s := l.scanners[b.Build]; {
+		case s.busy:
+		case b.Paused:
+			s.rows = 0
+		default:
+			s.busy, s.rows = true, min(max(chunkGrowth*s.rows, sliceRows), l.options.ChunkRows)
+			l.term.Background(func(finish func()) {
+				l.readSlice(&chunk{scanner: s, build: b, lsn: l.state.Lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish})
+			})
+		}
 	}
 }
 
 func (l *leader) readSlice(c *chunk) {
-	b, atEnd, sliceEnd := c.build, true, min(c.rows+sliceRows, l.options.ChunkRows)
+	b, atEnd, sliceEnd := c.build, true, c.read+sliceRows
 	l.scanRecords(c.progress.Cursor, func(key []byte, stored *wire.Stored) bool {
-		if c.rows >= sliceEnd || c.size >= maxChunkBytes {
+		if c.full || c.read == sliceEnd {
 			c.progress.Cursor, atEnd = bytes.Clone(key), false
 			return false
 		}
-		c.rows++
 		if e := b.placed(key, stored); e != nil {
 			e.Version = stored.Version
 			c.entries[e.Shard] = append(c.entries[e.Shard], e)
 			c.size += len(e.Key) + len(e.Fields)
+			c.full = len(c.entries[e.Shard]) == maxPartEntries || c.size >= maxChunkBytes
 		}
+		c.read++
+		c.full = c.full || c.read == c.rows
 		return true
 	})
-	if !atEnd && c.rows < l.options.ChunkRows && c.size < maxChunkBytes {
+	if !atEnd && !c.full {
 		l.term.After(0, func() { l.readSlice(c) })
 		return
 	}
-	c.progress.Rows += uint64(c.rows)
+	c.progress.Rows += uint64(c.read)
 	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
 		failpoint.Hit("chunk-delivered")
 		if !atEnd {
@@ -92,6 +120,7 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 	waiting, failed := 1, false
 	answered := func(reply *wire.Reply) {
 		failed = failed || reply.Error != nil
+		c.nextAt = max(c.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
 		if waiting--; waiting > 0 {
 			return
 		}
@@ -99,8 +128,8 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 			delivered()
 			return
 		}
-		c.finish()
-		l.term.After(scanRetry, func() { delete(l.scanning, c.build.Build) })
+		c.rows, c.nextAt = 0, max(c.nextAt, l.term.Now()+scanRetry)
+		l.endChunk(c)
 	}
 	for _, r := range c.build.Ranges {
 		if part := partFor(r.Shard); part.Done || len(part.Entries) > 0 {
@@ -112,9 +141,14 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 }
 
 func (l *leader) logProgress(c *chunk) {
-	l.propose(&wire.BaseCommand{Scanned: c.progress}, func(any) {
-		c.finish()
-		delete(l.scanning, c.build.Build)
+	l.propose(&wire.BaseCommand{Scanned: c.progress}, func(any) { l.endChunk(c) })
+}
+
+// endChunk waits for the next chunk's time outside the lane's background slots.
+func (l *leader) endChunk(c *chunk) {
+	c.finish()
+	l.term.After(max(c.nextAt-l.term.Now(), 0), func() {
+		c.busy = false
 		l.startScans()
 	})
 }

@@ -18,6 +18,7 @@ type leader struct {
 	indexer    *indexer // nil until the build is defined
 	validation validation
 	heat       heat
+	pace       pace
 	heads      *heads
 	// By query, those that wait to share its next answer.
 	sharing map[string][]*shard.Request
@@ -91,13 +92,7 @@ func (l *leader) serveSource(req *shard.Request, source int) {
 	case *wire.Request_Intent:
 		l.intend(req, source, op.Intent)
 	case *wire.Request_Chunk:
-		l.propose(&wire.IndexCommand{Source: uint32(source), Chunk: op.Chunk}, func(any) {
-			failpoint.Hit("chunk-applied")
-			req.Reply(&wire.Reply{})
-			if op.Chunk.Done {
-				l.indexer.await(source, op.Chunk.Lsn, nil)
-			}
-		})
+		l.takeChunk(req, source, op.Chunk)
 	}
 }
 

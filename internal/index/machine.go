@@ -10,6 +10,7 @@
 //	leader.go    requests, and the build's life
 //	indexer.go   fetching changes, and waiting for them
 //	intake.go    the queue of changes, and its backlog
+//	chunks.go    taking a backfill's chunks, and pacing their sources
 //	view.go      showing changes to queries before they are logged
 //	currency.go  lag and leases
 //	unique.go    claims, and lookups by a unique value

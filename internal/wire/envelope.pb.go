@@ -754,6 +754,7 @@ type Reply struct {
 	//	*Reply_Catalog
 	//	*Reply_Expect
 	//	*Reply_Inspect
+	//	*Reply_Chunk
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -909,6 +910,15 @@ func (x *Reply) GetInspect() *InspectReply {
 	return nil
 }
 
+func (x *Reply) GetChunk() *ChunkReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Chunk); ok {
+			return x.Chunk
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -957,6 +967,10 @@ type Reply_Inspect struct {
 	Inspect *InspectReply `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
 }
 
+type Reply_Chunk struct {
+	Chunk *ChunkReply `protobuf:"bytes,31,opt,name=chunk,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -978,6 +992,8 @@ func (*Reply_Catalog) isReply_Result() {}
 func (*Reply_Expect) isReply_Result() {}
 
 func (*Reply_Inspect) isReply_Result() {}
+
+func (*Reply_Chunk) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
@@ -1035,7 +1051,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x99\x05\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xce\x05\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -1049,7 +1065,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
 	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x129\n" +
-	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspectB\b\n" +
+	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x123\n" +
+	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1106,6 +1123,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*CatalogReply)(nil),     // 37: ledgerline.wire.CatalogReply
 	(*ExpectReply)(nil),      // 38: ledgerline.wire.ExpectReply
 	(*InspectReply)(nil),     // 39: ledgerline.wire.InspectReply
+	(*ChunkReply)(nil),       // 40: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1150,11 +1168,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	37, // 39: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
 	38, // 40: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
 	39, // 41: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	40, // 42: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1209,6 +1228,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Catalog)(nil),
 		(*Reply_Expect)(nil),
 		(*Reply_Inspect)(nil),
+		(*Reply_Chunk)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -576,6 +576,51 @@ func (x *Chunk) GetLsn() uint64 {
 	return 0
 }
 
+type ChunkReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source should wait this long before its next chunk.
+	WaitUs        uint32 `protobuf:"varint,1,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkReply) Reset() {
+	*x = ChunkReply{}
+	mi := &file_internal_wire_index_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkReply) ProtoMessage() {}
+
+func (x *ChunkReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
+func (*ChunkReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChunkReply) GetWaitUs() uint32 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
+}
+
 // Read asks a base shard for the present state of some records.
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -586,7 +631,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +643,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +656,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -633,7 +678,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +690,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +703,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetRecords() [][]byte {
@@ -698,7 +743,7 @@ type BucketReply struct {
 
 func (x *BucketReply) Reset() {
 	*x = BucketReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +755,7 @@ func (x *BucketReply) String() string {
 func (*BucketReply) ProtoMessage() {}
 
 func (x *BucketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +768,7 @@ func (x *BucketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketReply.ProtoReflect.Descriptor instead.
 func (*BucketReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BucketReply) GetKeys() [][]byte {
@@ -778,7 +823,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +835,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +848,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sample) GetDefinition() *api.IndexDefinition {
@@ -829,7 +874,7 @@ type SampleReply struct {
 
 func (x *SampleReply) Reset() {
 	*x = SampleReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +886,7 @@ func (x *SampleReply) String() string {
 func (*SampleReply) ProtoMessage() {}
 
 func (x *SampleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +899,7 @@ func (x *SampleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleReply.ProtoReflect.Descriptor instead.
 func (*SampleReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SampleReply) GetRows() uint64 {
@@ -944,7 +989,10 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x05Chunk\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x10\n" +
-	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"\x1a\n" +
+	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"%\n" +
+	"\n" +
+	"ChunkReply\x12\x17\n" +
+	"\await_us\x18\x01 \x01(\rR\x06waitUs\"\x1a\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"S\n" +
 	"\tReadReply\x12\x18\n" +
@@ -984,7 +1032,7 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_index_proto_goTypes = []any{
 	(Effect_Op)(0),              // 0: ledgerline.wire.Effect.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
@@ -993,23 +1041,24 @@ var file_internal_wire_index_proto_goTypes = []any{
 	(*Feed)(nil),                // 4: ledgerline.wire.Feed
 	(*Intent)(nil),              // 5: ledgerline.wire.Intent
 	(*Chunk)(nil),               // 6: ledgerline.wire.Chunk
-	(*Read)(nil),                // 7: ledgerline.wire.Read
-	(*ReadReply)(nil),           // 8: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),         // 9: ledgerline.wire.BucketReply
-	(*Sample)(nil),              // 10: ledgerline.wire.Sample
-	(*SampleReply)(nil),         // 11: ledgerline.wire.SampleReply
-	(*api.Spread)(nil),          // 12: ledgerline.v1.Spread
-	(*api.IndexDefinition)(nil), // 13: ledgerline.v1.IndexDefinition
+	(*ChunkReply)(nil),          // 7: ledgerline.wire.ChunkReply
+	(*Read)(nil),                // 8: ledgerline.wire.Read
+	(*ReadReply)(nil),           // 9: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),         // 10: ledgerline.wire.BucketReply
+	(*Sample)(nil),              // 11: ledgerline.wire.Sample
+	(*SampleReply)(nil),         // 12: ledgerline.wire.SampleReply
+	(*api.Spread)(nil),          // 13: ledgerline.v1.Spread
+	(*api.IndexDefinition)(nil), // 14: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.wire.Effect.op:type_name -> ledgerline.wire.Effect.Op
 	1,  // 1: ledgerline.wire.Effect.attempt:type_name -> ledgerline.wire.Attempt
-	12, // 2: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
+	13, // 2: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
 	2,  // 3: ledgerline.wire.Feed.effects:type_name -> ledgerline.wire.Effect
 	1,  // 4: ledgerline.wire.Feed.floor:type_name -> ledgerline.wire.Attempt
 	1,  // 5: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
 	2,  // 6: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Effect
-	13, // 7: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	14, // 7: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1022,14 +1071,14 @@ func file_internal_wire_index_proto_init() {
 	if File_internal_wire_index_proto != nil {
 		return
 	}
-	file_internal_wire_index_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

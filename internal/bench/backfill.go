@@ -4,21 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/bench/report"
 )
 
-// A build under load that takes longer than this ends the scenario.
-const longestBuild = 2 * time.Hour
+const forever = time.Duration(math.MaxInt64)
 
 // Backfill builds by_status twice: with nothing else to do, and under half of the capacity.
-func (c *Cluster) Backfill(ctx context.Context) (*report.Result, error) {
+// The second build is cancelled if it takes longer than the patience.
+func (c *Cluster) Backfill(ctx context.Context, patience time.Duration) (*report.Result, error) {
 	index := c.Layout.StatusIndex()
 	if err := c.alone(ctx); err != nil {
 		return nil, err
 	}
-	idle, err := c.build(ctx)
+	idle, err := c.build(ctx, forever)
 	if err == nil {
 		err = c.shop.Drop(ctx, index.Name)
 	}
@@ -35,17 +37,21 @@ func (c *Cluster) Backfill(ctx context.Context) (*report.Result, error) {
 		return nil, err
 	}
 	var busy float64
-	t := c.even("backfill", "building", rate, longestBuild)
+	t := c.even("backfill", "building", rate, patience+time.Minute)
 	t.untilDone = true
 	t.during = func(ctx context.Context, _ time.Time) (err error) {
-		busy, err = c.build(ctx)
+		busy, err = c.build(ctx, patience)
 		return err
 	}
 	during, err := c.measure(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	c.byStatus = true
+	if status, err := c.client.IndexStatus(ctx, index.Name); status.GetIndex().GetState() == api.Index_READY {
+		c.byStatus = true
+	} else if err := cmp.Or(err, c.shop.Drop(ctx, index.Name)); err != nil {
+		return nil, err
+	}
 
 	result := gather(during, []*report.Result{before, during})
 	result.AtLeast("idle_rows_per_s", idle, 300_000)
@@ -67,15 +73,20 @@ func (c *Cluster) alone(ctx context.Context) error {
 	return c.shop.Drop(ctx, c.Layout.StatusIndex().Name)
 }
 
-// build returns the rows per second, from asking for by_status until it is ready.
-func (c *Cluster) build(ctx context.Context) (float64, error) {
+// build returns the rows per second, from asking for by_status until it is ready or the patience is over.
+func (c *Cluster) build(ctx context.Context, patience time.Duration) (float64, error) {
 	index, began := c.Layout.StatusIndex(), time.Now()
-	if err := c.shop.Build(ctx, index); err != nil {
+	patient, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := c.shop.Build(patient, index); err != nil && time.Since(began) < patience {
 		return 0, err
 	}
 	took := time.Since(began).Seconds()
 	status, err := c.client.IndexStatus(ctx, index.Name)
-	rows := cmp.Or(status.GetRowsScanned(), uint64(c.Size.Orders))
-	c.logf("built by_status over %d rows in %.1f s", rows, took)
+	rows := status.GetRowsScanned()
+	if status.GetIndex().GetState() == api.Index_READY {
+		rows = cmp.Or(rows, uint64(c.Size.Orders))
+	}
+	c.logf("by_status is %v after %d rows and %.1f s", status.GetIndex().GetState(), rows, took)
 	return float64(rows) / took, err
 }

@@ -36,6 +36,9 @@ type ClusterOptions struct {
 	NodeFlags []string         `json:"node_flags,omitempty"`
 	Layout    quillmart.Layout `json:"layout"`
 	TLS       bool             `json:"tls,omitempty"`
+	// MemoryCap, unless 0, is a node's memory with its page cache. Only a Cgroup holds the latter to it.
+	MemoryCap int64  `json:"memory_cap,omitempty"`
+	Cgroup    string `json:"cgroup,omitempty"`
 	// Credentials, unless nil, adds to a client's config what a running cluster asks for.
 	Credentials func(*client.Config) error `json:"-"`
 	// Binary is the ledgerline command. The default is this process's own.
@@ -125,8 +128,11 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 		}
 		remove = func() { _ = os.RemoveAll(dir) }
 	}
+	if c.MemoryCap != 0 {
+		c.NodeFlags = append([]string{fmt.Sprintf("--memory=%d", c.nodeMemory())}, c.NodeFlags...)
+	}
 	c.local, err = local.Start(ctx, local.Config{
-		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS,
+		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, Cap: local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
 		Args: func(int) []string { return c.NodeFlags },
 		Died: func(err error) { c.logf("%v", err) },
 	})

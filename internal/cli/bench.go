@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/bench"
 	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/quillmart"
 )
 
 func benchCommand() *cobra.Command {
@@ -28,9 +30,8 @@ A wrong answer fails the run.`,
 	cmd.AddCommand(
 		newScenario("steady", "Run the mix at --rate").command((*bench.Cluster).Steady),
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
-		capacityCommand(), failoverCommand(), hotCommand(),
-		newScenario("backfill", "Build an index, idle and under the mix").command((*bench.Cluster).Backfill),
-		churnCommand(), overloadCommand(), loadCommand(), auditCommand(), mergeCommand(),
+		capacityCommand(), failoverCommand(), hotCommand(), backfillCommand(),
+		churnCommand(), overloadCommand(), largeCommand(), loadCommand(), auditCommand(), mergeCommand(),
 	)
 	return cmd
 }
@@ -98,6 +99,14 @@ func hotCommand() *cobra.Command {
 	return cmd
 }
 
+func backfillCommand() *cobra.Command {
+	var patience time.Duration
+	s := newScenario("backfill", "Build an index, idle and under the mix")
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Backfill(ctx, patience) })
+	cmd.Flags().DurationVar(&patience, "cancel-after", time.Hour, "cancel the build under the mix if it takes longer, and report on that part")
+	return cmd
+}
+
 func churnCommand() *cobra.Command {
 	var closed int64
 	s := newScenario("churn", "Run the mix for ten minutes at half of the capacity, then time a page behind closed orders")
@@ -111,6 +120,20 @@ func overloadCommand() *cobra.Command {
 	s := newScenario("overload", "Offer twice the capacity for --duration, then 60% of it")
 	s.options.Duration = time.Minute
 	return s.command((*bench.Cluster).Overload)
+}
+
+func largeCommand() *cobra.Command {
+	s := newScenario("large", "Run the mix on five times more data than memory, then restart a node and rebuild one")
+	s.options.Rate, s.options.Duration, s.options.Warmup, s.options.Audit = 5000, time.Minute, 10*time.Second, false
+	s.options.Size.Orders, s.options.Size.Accounts = 40_000_000, 2_700_000
+	s.cluster.Nodes, s.cluster.Layout = 3, quillmart.Layout{AccountShards: 1, OrderShards: 2, EmailShards: 1, MerchantShards: 2}
+	cmd := s.command((*bench.Cluster).Large)
+	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, half of it for the page cache (default: a fifth of its data)")
+	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's folder, in which to hold each node to the cap; without it the page cache is not limited")
+	cmd.PreRun = func(*cobra.Command, []string) {
+		s.cluster.MemoryCap = cmp.Or(s.cluster.MemoryCap, bench.FifthOfData(s.options, max(s.cluster.Nodes, 1)))
+	}
+	return cmd
 }
 
 func loadCommand() *cobra.Command {

@@ -39,6 +39,7 @@ type Config struct {
 	Zones int
 	// TLS makes certificates in DIR/certs, and has the nodes require credentials.
 	TLS bool
+	Cap Cap
 	// Args and Env, unless nil, add to node i's flags and environment at each start.
 	Args func(i int) []string
 	Env  func(i int) []string
@@ -214,7 +215,10 @@ func (c *Cluster) Stop() {
 	c.stopped = true
 	var wg sync.WaitGroup
 	for _, p := range c.processes {
-		wg.Go(func() { p.end(syscall.SIGKILL) })
+		wg.Go(func() {
+			p.end(syscall.SIGKILL)
+			c.cfg.Cap.release(p.Node)
+		})
 	}
 	wg.Wait()
 	c.ports.release()
@@ -234,7 +238,11 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 	if c.cfg.Env != nil {
 		env = c.cfg.Env(i)
 	}
-	p, err := spawn(c.plan(i), env, c.cfg.Died)
+	n := c.plan(i)
+	if err := c.cfg.Cap.confine(&n); err != nil {
+		return nil, fmt.Errorf("cap the memory of node %d: %w", i+1, err)
+	}
+	p, err := spawn(n, env, c.cfg.Died)
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
 	}

@@ -41,6 +41,15 @@ func OwnCPU() float64 {
 // CPU returns the CPU seconds that a process has used.
 func CPU(pid int) float64 { return stat(pid).CPUTime() }
 
+// PeakRSS returns the most memory that a process has held.
+func PeakRSS(pid int) int64 {
+	var status procfs.ProcStatus
+	if proc, err := procfs.NewProc(pid); err == nil {
+		status, _ = proc.NewStatus()
+	}
+	return int64(status.VmHWM)
+}
+
 func stat(pid int) (s procfs.ProcStat) {
 	if proc, err := procfs.NewProc(pid); err == nil {
 		s, _ = proc.Stat()
@@ -120,16 +129,19 @@ func (m *Remote) Read() Reading {
 	now := Scrape(m.Web, m.URLs)
 	m.cpu += now.Since(m.last, "process_cpu_seconds_total")
 	m.last = now
-	total := Reading{CPU: m.cpu}
-	for _, node := range now {
-		total.RSS += int64(node["process_resident_memory_bytes"])
-		total.Disk += int64(node["ledgerline_engine_disk_bytes"])
-	}
-	return total
+	return Reading{CPU: m.cpu, RSS: int64(now.Sum("process_resident_memory_bytes")), Disk: int64(now.Sum("ledgerline_engine_disk_bytes"))}
 }
 
 // Metrics has each node's metrics, each summed over its labels. A silent node has none.
 type Metrics []map[string]float64
+
+// Sum adds a metric up over the nodes.
+func (m Metrics) Sum(name string) (sum float64) {
+	for _, node := range m {
+		sum += node[name]
+	}
+	return sum
+}
 
 // Since returns how much a counter has grown on the nodes that answered both times.
 func (m Metrics) Since(before Metrics, counter string) (growth float64) {

@@ -67,7 +67,8 @@ func (k *keeper) start() {
 
 // compact drops the log's oldest segments. An entry may go only when the state
 // that it led to is durable: save, flush the engine, move what is still needed
-// out of the segments, sync that, and only then delete them.
+// out of the segments, sync that, and only then delete them. It waits, within
+// a bound, for the followers that are catching up from them.
 func (k *keeper) compact() {
 	cfg := &k.host.cfg
 	segment, excess := cfg.Logs.Excess()
@@ -92,10 +93,21 @@ func (k *keeper) compact() {
 			k.sync(drop)
 		})
 	}
+	save := func() {
+		k.onWorkers(func(i int, w *worker, done func()) {
+			evacuate[i] = w.replicas.Save()
+			done()
+		}, func() { k.Offload(cfg.Engine.Flush, move) })
+	}
+	feeds := make([]bool, len(k.host.workers))
 	k.onWorkers(func(i int, w *worker, done func()) {
-		evacuate[i] = w.replicas.Save()
+		feeds[i] = w.replicas.Feeds(segment)
 		done()
-	}, func() { k.Offload(cfg.Engine.Flush, move) })
+	}, func() {
+		if k.compacting = !slices.Contains(feeds, true) || cfg.Logs.Overfull(); k.compacting {
+			save()
+		}
+	})
 }
 
 // onWorkers runs step on every worker's lane, and then next on this one.

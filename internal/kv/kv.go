@@ -16,6 +16,8 @@ type Engine interface {
 	Space(id uint64) Space
 	// Spaces lists the spaces that hold any key.
 	Spaces() []uint64
+	// Fill begins to fill a space that has never been used, and is not open.
+	Fill(id uint64) Filler
 	// Drop deletes a space that is not open.
 	Drop(id uint64)
 	// Flush returns once every earlier commit is durable. It blocks on the disk.
@@ -46,6 +48,8 @@ type Space interface {
 	Commit()
 	// Snapshot returns the space as of its last Commit.
 	Snapshot() Snapshot
+	// Committed is a Snapshot that costs nothing, and may or may not see later commits.
+	Committed() Reader
 	// Close discards what is not committed.
 	Close()
 }
@@ -53,5 +57,14 @@ type Space interface {
 // Snapshot is a fixed view of a space, which any goroutine may read.
 type Snapshot interface {
 	Reader
+	Close()
+}
+
+// Filler writes a space in bulk, for one goroutine at a time. It blocks on the disk.
+type Filler interface {
+	// Add takes keys in rising order. Until Flush, any first part of them may be in the space.
+	Add(key, value []byte)
+	// Flush returns once all that was added is in the space, and durable.
+	Flush()
 	Close()
 }

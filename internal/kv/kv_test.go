@@ -61,6 +61,40 @@ func TestConformance(t *testing.T) {
 	}
 }
 
+func TestAFilledSpaceIsDurableOnceFlushedAndLeavesItsNeighboursAlone(t *testing.T) {
+	for name, newMachine := range map[string]func() machine{"memkv": memMachine, "pebblekv": pebbleMachine} {
+		t.Run(name, func(t *testing.T) {
+			boot, r := newMachine(), &rig{t: t, rng: rand.New(rand.NewPCG(1, 0))}
+			e, neighbour, filled := boot(t, r.rng), contents{"a": "1"}, contents{}
+			for _, id := range []uint64{1, 4} {
+				s := e.Space(id)
+				s.Set([]byte("a"), []byte("1"))
+				s.Commit()
+			}
+			e.Flush()
+			for range 100 {
+				filled[string(r.key())] = fmt.Sprint(r.rng.Int())
+			}
+			kept, abandoned := e.Fill(2), e.Fill(3)
+			for _, key := range slices.Sorted(maps.Keys(filled)) {
+				kept.Add([]byte(key), []byte(filled[key]))
+				abandoned.Add([]byte(key), []byte(filled[key]))
+			}
+			kept.Flush()
+
+			e = boot(t, r.rng)
+			for id, want := range map[uint64]contents{1: neighbour, 2: filled, 3: {}, 4: neighbour} {
+				s := e.Space(id)
+				for range 100 {
+					r.read(s.Committed(), want)
+				}
+			}
+			kept.Close()
+			abandoned.Close()
+		})
+	}
+}
+
 // The ids are neighbours and extremes, where one space might leak into another.
 var ids = [...]uint64{0, 1, 256, math.MaxUint64}
 

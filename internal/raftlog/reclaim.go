@@ -8,6 +8,8 @@ import (
 	"sort"
 )
 
+const maxStretch = 4
+
 // Excess reports whether the log has outgrown RetainBytes, and if so the last
 // segment that should go. It asks for half at once, since each round costs the
 // owner a flush. It never names the segment that is being written.
@@ -25,6 +27,18 @@ func (s *Store) Excess() (segment uint64, ok bool) {
 		return 0, false
 	}
 	return segment, true
+}
+
+// Overfull reports whether the log is so far beyond RetainBytes that nothing should delay its owner any more.
+func (s *Store) Overfull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int64(len(s.mu.segments))*int64(s.segmentBytes) >= maxStretch*s.retainBytes
+}
+
+// WouldForget reports whether an entry lies in the segments up to one that Excess named.
+func (l *Log) WouldForget(segment, index uint64) bool {
+	return index > l.base && index <= l.LastIndex() && uint64(l.slot(index).at.segment()) <= segment
 }
 
 // Evacuate ends the log's need for the segments up to one that Excess named.

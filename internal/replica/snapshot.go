@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ledgerline/ledgerline/internal/failpoint"
 	"github.com/ledgerline/ledgerline/internal/kv"
@@ -22,7 +23,7 @@ const (
 	maxTransfers = 2 // for each lane
 	// The pause between chunks holds a transfer to about 50 MB/s.
 	chunkPause = 4 * time.Millisecond
-	// The last chunk's answer waits for the engine's flush.
+	// The last chunk's answer waits for the filler's flush.
 	chunkTimeout = 10 * time.Second
 )
 
@@ -42,14 +43,30 @@ type transfer struct {
 // incoming is the receiver's side.
 type incoming struct {
 	id, spaceID uint64
-	space       kv.Space
-	sequence    uint64 // of the next chunk
+	filler      kv.Filler
+	applied     *wire.Applied // from the first chunk
+	sequence    uint64        // of the next chunk
 	heardAt     time.Duration
 	writing     bool
 }
 
 func describe(a *wire.Applied) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(a.Term), ConfState: confState(a.Group)}}
+}
+
+// Feeds reports whether a live follower has yet to be sent an entry in the log's
+// segments up to this one. Were they dropped it would need a snapshot, and one
+// that takes longer than the log lasts would be followed by another, for ever.
+func (s *Set) Feeds(segment uint64) (feeds bool) {
+	for _, r := range s.replicas {
+		if r.term == nil {
+			continue
+		}
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			feeds = feeds || r.term.alive(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
+		})
+	}
+	return feeds
 }
 
 func (t *term) sendSnapshot(to uint64) {
@@ -145,7 +162,7 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 	if chunk.Sequence == 0 && (r.incoming == nil || r.incoming.id != chunk.Transfer) {
 		r.abandonIncoming()
 		id := r.set.newSpace()
-		r.incoming = &incoming{id: chunk.Transfer, spaceID: id, space: r.set.Engine.Space(id)}
+		r.incoming = &incoming{id: chunk.Transfer, spaceID: id, filler: r.set.Engine.Fill(id), applied: &wire.Applied{}}
 	}
 	in := r.incoming
 	switch {
@@ -161,11 +178,12 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 	in.writing, in.heardAt = true, r.set.Lane.Now()
 	r.set.Lane.Offload(func() {
 		for i, key := range chunk.Keys {
-			in.space.Set(key, chunk.Values[i])
+			if in.filler.Add(key, chunk.Values[i]); bytes.Equal(key, appliedKey) {
+				wire.MustDecode(in.applied, bytes.Clone(chunk.Values[i]))
+			}
 		}
-		in.space.Commit()
 		if chunk.Last {
-			r.set.Engine.Flush()
+			in.filler.Flush()
 		}
 	}, func() {
 		if in.writing = false; r.incoming != in {
@@ -183,8 +201,7 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 // offerSnapshot lets Raft decide whether the staged space is still of use.
 func (r *replica) offerSnapshot(from uint32, last *wire.SnapshotChunk) {
 	failpoint.Hit("snapshot-staged")
-	applied := &wire.Applied{}
-	wire.MustDecode(applied, r.incoming.space.Get(appliedKey))
+	applied := r.incoming.applied
 	r.sender, r.senderNode = last.From, from
 	r.flush()
 	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &last.From, To: &r.id, Term: &last.Term, Snapshot: describe(applied)})
@@ -196,7 +213,7 @@ func (r *replica) offerSnapshot(from uint32, last *wire.SnapshotChunk) {
 func (r *replica) install(snapshot *raftpb.Snapshot) {
 	in := r.incoming
 	r.incoming = nil
-	in.space.Close()
+	in.filler.Close()
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
 	r.meta.Space, r.meta.Founders = in.spaceID, nil
@@ -223,6 +240,5 @@ func (r *replica) abandonIncoming() {
 }
 
 func (r *replica) discard(in *incoming) {
-	in.space.Close()
-	r.set.dropAfterSync(in.spaceID)
+	r.set.Lane.Offload(in.filler.Close, func() { r.set.dropAfterSync(in.spaceID) })
 }

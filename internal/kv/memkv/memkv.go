@@ -93,6 +93,33 @@ func (e *Engine) Spaces() []uint64 {
 	return slices.Sorted(maps.Keys(e.committed))
 }
 
+// Fill begins to fill an empty space.
+func (e *Engine) Fill(id uint64) kv.Filler { return &filler{e, id, spaces{}.clone(id)} }
+
+type filler struct {
+	engine *Engine
+	id     uint64
+	tree   tree
+}
+
+func (f *filler) Add(key, value []byte) {
+	if last, ok := f.tree.Max(); ok && bytes.Compare(key, last.key) <= 0 {
+		panic("memkv: a filler's keys do not rise")
+	}
+	f.tree.ReplaceOrInsert(item{bytes.Clone(key), bytes.Clone(value)})
+}
+
+// Flush makes no other space durable.
+func (f *filler) Flush() {
+	e := f.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.committed.put(f.id, tree{f.tree.Clone()})
+	e.flushed.put(f.id, tree{f.tree.Clone()})
+}
+
+func (f *filler) Close() {}
+
 // Drop deletes a space.
 func (e *Engine) Drop(id uint64) {
 	s := e.Space(id)
@@ -174,6 +201,8 @@ func (s *space) Snapshot() kv.Snapshot {
 	defer s.engine.mu.Unlock()
 	return s.engine.committed.clone(s.id)
 }
+
+func (s *space) Committed() kv.Reader { return s.Snapshot() }
 
 func (s *space) Close() {
 	s.engine.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/internal/kv"
@@ -41,6 +42,7 @@ type Config struct {
 type Engine struct {
 	cfg    Config
 	db     *pebble.DB
+	tables sstable.WriterOptions // for fillers
 	stalls atomic.Uint64
 }
 
@@ -58,6 +60,12 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	var err error
 	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
 		return nil, e.explain(err)
+	}
+	options.EnsureDefaults()
+	e.tables = options.MakeWriterOptions(len(options.Levels)-1, e.db.TableFormat())
+	filling := cfg.FS.PathJoin(cfg.Dir, fillDir)
+	if err := errors.Join(cfg.FS.RemoveAll(filling), cfg.FS.MkdirAll(filling, 0o750)); err != nil {
+		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
 	return e, nil
 }

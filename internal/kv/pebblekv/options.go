@@ -15,6 +15,9 @@ const (
 	defaultMemoryBytes = 256 << 20
 	minMemoryBytes     = 8 << 20
 	maxMemtableBytes   = 64 << 20
+	// Tables go to the disk in small steps, so that a sync of the Raft log
+	// never queues behind megabytes of them.
+	bytesPerSync = 256 << 10
 )
 
 // options are Pebble's settings. journal/storage-layout.md has the measurements.
@@ -30,12 +33,10 @@ func (e *Engine) options() *pebble.Options {
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
 		// A stall would stop a whole lane, reads included. Slower reads are the lesser evil.
-		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: 200,
-		LBaseMaxBytes:         4 * memtable,
-		// Tables go to the disk in small steps, so that a sync of the Raft log
-		// never queues behind megabytes of them.
-		BytesPerSync:               256 << 10,
+		L0CompactionThreshold:      8,
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              4 * memtable,
+		BytesPerSync:               bytesPerSync,
 		MaxManifestFileSize:        8 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 		Logger:                     logger{e},
@@ -55,6 +56,8 @@ func (e *Engine) options() *pebble.Options {
 	}
 	// Columnar blocks cost far more to write, and our values are opaque anyway.
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	// A table that spans the gap for a new space is cut there, or a filler's would land above it.
+	o.Experimental.IngestSplit = func() bool { return true }
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,

@@ -36,6 +36,8 @@ type view struct {
 	pending pending
 }
 
+func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) }
+
 func (v *view) get(key []byte) []byte {
 	if i, found := v.pending.search(key); found {
 		return append([]byte(nil), v.pending.value(v.pending.writes[i])...)
@@ -139,7 +141,8 @@ func (s *space) Snapshot() kv.Snapshot {
 	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}}
 }
 
+func (s *space) Committed() kv.Reader { return &view{engine: s.engine, id: s.id, base: s.engine.db} }
+
 type snapshot struct{ view }
 
-func (s *snapshot) Get(key []byte) []byte { return s.get(storedKey(nil, s.id, key)) }
-func (s *snapshot) Close()                { s.engine.must(s.base.Close()) }
+func (s *snapshot) Close() { s.engine.must(s.base.Close()) }

@@ -18,7 +18,10 @@ const (
 	growthPercent = 50
 	maxHeadroom   = 512 << 20
 	// minLive is the least that the runtime takes the live heap to be.
-	minLive = 4 << 20
+	minLive   = 4 << 20
+	minGrowth = 8 << 20
+	// programBytes is the code, which the runtime does not count.
+	programBytes = 32 << 20
 )
 
 // DefaultMemory is half of what the machine, or the container, has. The rest is
@@ -48,20 +51,29 @@ func Log(memory int64) int64 { return min(memory, 1<<30) }
 
 // PaceCollector lets the heap grow between collections by half of what is live,
 // plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
-// of latency, so a small heap should not have many. It sets no hard limit, for a
-// process that reaches one spends its time collecting and falls further behind.
+// of latency, so a small heap should not have many. It collects sooner to keep
+// the process within its memory, but always lets the heap grow by a sixth, for a
+// process at a hard limit spends its time collecting and falls further behind.
 // GOGC or GOMEMLIMIT in the environment take precedence.
 func PaceCollector(memory int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	pace(min(memory/8, maxHeadroom))
+	pace(memory)
 }
 
 // pace sets the goal of the next collection, and runs again after it.
-func pace(headroom int64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(growthPercent + int(100*headroom/max(int64(live[0].Value.Uint64()), minLive)))
-	runtime.AddCleanup(new(*byte), pace, headroom)
+func pace(memory int64) {
+	live := max(metric("/gc/heap/live:bytes"), minLive)
+	debug.SetGCPercent(growthPercent + int(100*min(memory/8, maxHeadroom)/live))
+	overhead := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes") -
+		metric("/memory/classes/heap/free:bytes") - metric("/memory/classes/heap/objects:bytes")
+	debug.SetMemoryLimit(max(memory-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
+	runtime.AddCleanup(new(*byte), pace, memory)
+}
+
+func metric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }

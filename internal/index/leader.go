@@ -107,7 +107,7 @@ func (l *leader) intend(req *shard.Request, source int, intent *wire.Intent) {
 		l.contest(req, source, intent)
 	default:
 		l.indexer.logTaken() // They ride along for nothing.
-		l.propose(&wire.IndexCommand{Source: uint32(source), Intent: intent}, func(result any) {
+		l.propose(&wire.IndexCommand{Source: uint32(source), Intent: intent, Vacant: l.vacant(intent)}, func(result any) {
 			switch result.(verdict) {
 			case placed:
 				failpoint.Hit("intent-placed")

@@ -20,6 +20,7 @@
 //	query.go     a query's way, and its tokens
 //	gather.go    merging the buckets of a spread value
 //	share.go     one answer for identical queries, and relays
+//	foresee.go   what a request will read from the engine
 //	inspect.go   showing entries to whoever verifies them
 //	heat.go      finding the values that need spreading, or relays
 package index
@@ -121,6 +122,9 @@ func (m *machine) Apply(data []byte) any {
 	case c.Feed != nil:
 		return m.applyFeed(source, c.Feed)
 	case c.Intent != nil:
+		if c.Vacant {
+			m.owners.Set(c.Intent.Key[:c.Intent.RecordAt], nil)
+		}
 		return m.applyIntent(source, c.Intent)
 	case c.Chunk != nil:
 		m.applyChunk(source, c.Chunk)

@@ -36,6 +36,19 @@ func (l *leader) contest(req *shard.Request, source int, claim *wire.Intent) {
 	})
 }
 
+// vacant reports whether a claim that is proposed now will find no entry for its
+// value, which spares every follower a read. Only this leader's commands can come
+// before it, and once the build is validated only their feeds add entries.
+func (l *leader) vacant(claim *wire.Intent) bool {
+	value := claim.Key[:claim.RecordAt]
+	if !l.unique() || !l.state.Validated || len(l.entriesOf(value)) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(l.indexer.pending[:l.indexer.proposed], func(p *piece) bool {
+		return slices.ContainsFunc(p.feed.Effects, func(e *wire.Effect) bool { return bytes.HasPrefix(e.Key, value) })
+	})
+}
+
 // lookUp answers a query on a unique index. A hit needs no confirmation here.
 // A miss does: every owner is a holder in the confirmed state, so if none of
 // those has the value, there was an instant during the call when nobody did.

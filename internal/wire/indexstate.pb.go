@@ -31,11 +31,13 @@ type IndexCommand struct {
 	Intent *Intent `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
 	Chunk  *Chunk  `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The table, with this build as its only index.
-	Define        *api.Table  `protobuf:"bytes,5,opt,name=define,proto3" json:"define,omitempty"`
-	Spread        *api.Spread `protobuf:"bytes,6,opt,name=spread,proto3" json:"spread,omitempty"`
-	Validated     bool        `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
-	Lost          bool        `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retired       bool        `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
+	Define    *api.Table  `protobuf:"bytes,5,opt,name=define,proto3" json:"define,omitempty"`
+	Spread    *api.Spread `protobuf:"bytes,6,opt,name=spread,proto3" json:"spread,omitempty"`
+	Validated bool        `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
+	Lost      bool        `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retired   bool        `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
+	// With a claim: the leader knows that its value has no entry when this is applied.
+	Vacant        bool `protobuf:"varint,15,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *IndexCommand) GetLost() bool {
 func (x *IndexCommand) GetRetired() bool {
 	if x != nil {
 		return x.Retired
+	}
+	return false
+}
+
+func (x *IndexCommand) GetVacant() bool {
+	if x != nil {
+		return x.Vacant
 	}
 	return false
 }
@@ -264,7 +273,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x19internal/wire/index.proto\"\xd9\x02\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x19internal/wire/index.proto\"\xf1\x02\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x04feed\x18\x02 \x01(\v2\x15.ledgerline.wire.FeedR\x04feed\x12/\n" +
@@ -274,7 +283,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x06spread\x18\x06 \x01(\v2\x15.ledgerline.v1.SpreadR\x06spread\x12\x1c\n" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
-	"\aretired\x18\t \x01(\bR\aretired\"\xfd\x02\n" +
+	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
+	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\xfd\x02\n" +
 	"\n" +
 	"IndexState\x12 \n" +
 	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\x12\x1f\n" +

@@ -32,6 +32,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	r.Validated = m.Validated
 	r.Lost = m.Lost
 	r.Retired = m.Retired
+	r.Vacant = m.Vacant
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -159,6 +160,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 		return false
 	}
 	if this.Retired != that.Retired {
+		return false
+	}
+	if this.Vacant != that.Vacant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -311,6 +315,16 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Vacant {
+		i--
+		if m.Vacant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Retired {
 		i--
@@ -676,6 +690,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Retired {
+		n += 2
+	}
+	if m.Vacant {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1061,6 +1078,26 @@ func (m *IndexCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vacant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1973,6 +2010,26 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vacant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

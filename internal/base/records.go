@@ -3,6 +3,9 @@ package base
 import (
 	"bytes"
 
+	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -13,8 +16,7 @@ import (
 // read returns a record, whose version is 0 if it is absent.
 func (l *leader) read(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
-	// Keys often rise with time, and the engine is as slow to miss as to find.
-	if bytes.Compare(key, l.state.LastKey) > 0 {
+	if l.beyondAll(key) {
 		return stored
 	}
 	value, cached := l.records.Get(key)
@@ -24,6 +26,38 @@ func (l *leader) read(key []byte) *wire.Stored {
 	}
 	wire.MustDecode(stored, value)
 	return stored
+}
+
+// beyondAll saves a read: keys often rise with time, and the engine is as slow to miss as to find.
+func (l *leader) beyondAll(key []byte) bool { return bytes.Compare(key, l.state.LastKey) > 0 }
+
+// Foresee knows of the records that are not in memory. A request that is wrong names none.
+func (l *leader) Foresee(req *shard.Request) func(kv.Reader) {
+	var missing [][]byte
+	want := func(key []byte, err error) {
+		if _, cached := l.records.Get(key); err == nil && !cached && !l.beyondAll(key) {
+			missing = append(missing, bytes.Clone(l.recordKey(key)))
+		}
+	}
+	switch {
+	case l.table == nil:
+	case req.GetWrite() != nil:
+		want(schema.WriteKey(l.table, req.GetWrite()))
+	case req.GetGet() != nil:
+		want(schema.ExactKey(l.table, req.GetGet().Key))
+	default:
+		for _, key := range req.GetRead().GetKeys() {
+			want(key, nil)
+		}
+	}
+	if missing == nil {
+		return nil
+	}
+	return func(r kv.Reader) {
+		for _, key := range missing {
+			r.Get(key)
+		}
+	}
 }
 
 // remember keeps what a commit that was just applied has made of its record.

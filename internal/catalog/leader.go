@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -81,6 +82,9 @@ func (l *leader) Serve(r *shard.Request) {
 		r.Fail(api.Errorf(api.Error_INVALID, "the catalog does not take this kind of request"))
 	}
 }
+
+// Foresee has nothing to tell, since the catalog is in memory.
+func (*leader) Foresee(*shard.Request) func(kv.Reader) { return nil }
 
 func (l *leader) Tick() {
 	l.timers.tick(l.term.Now())

@@ -42,11 +42,13 @@ type Network interface {
 type Config struct {
 	Node uint32
 	// Run is random, and new at each start.
-	Run     uint64
-	View    *topology.View
-	Lanes   int
-	Logs    *raftlog.Store
-	Engine  kv.Engine
+	Run    uint64
+	View   *topology.View
+	Lanes  int
+	Logs   *raftlog.Store
+	Engine kv.Engine
+	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.
+	Cold    func() bool
 	Open    shard.Opener
 	Agent   func(shard.AgentEnv) shard.Agent
 	Network Network
@@ -91,6 +93,9 @@ func New(cfg Config) *Host {
 	cfg.Seed = cmp.Or(cfg.Seed, rand.Uint64())
 	if cfg.Clock == nil {
 		cfg.Clock = realClock{time.Now()}
+	}
+	if cfg.Cold == nil {
+		cfg.Cold = func() bool { return false }
 	}
 	if cfg.Offload == nil {
 		cfg.Offload = h.offloads.Go

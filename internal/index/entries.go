@@ -34,13 +34,18 @@ func tombstoneKey(dst []byte, source int, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(append(dst, tombstonePrefix), uint16(source)), key...)
 }
 
-// scanEntries visits the entries in [lo, hi). A nil hi is the end of the shard.
-func (m *machine) scanEntries(lo, hi []byte, descending bool, visit func(entry) bool) {
-	end := []byte{entryPrefix + 1}
-	if hi != nil {
-		end = entryKey(nil, hi)
+// entryRange returns where the entries in [lo, hi) are stored. A nil hi is the end of the shard.
+func entryRange(lo, hi []byte) (from, to []byte) {
+	if hi == nil {
+		return entryKey(nil, lo), []byte{entryPrefix + 1}
 	}
-	m.space.Scan(entryKey(nil, lo), end, descending, func(key, value []byte) bool { return visit(decodeEntry(key[1:], value)) })
+	return entryKey(nil, lo), entryKey(nil, hi)
+}
+
+// scanEntries visits the entries in such a range.
+func (m *machine) scanEntries(lo, hi []byte, descending bool, visit func(entry) bool) {
+	lo, hi = entryRange(lo, hi)
+	m.space.Scan(lo, hi, descending, func(key, value []byte) bool { return visit(decodeEntry(key[1:], value)) })
 }
 
 // entriesOf returns the entries of a unique value. Once the index is ready there is at most one.

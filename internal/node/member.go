@@ -83,8 +83,9 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	requests := metrics.NewRequests()
+	var disk budget.Disk
 	h := host.New(host.Config{
-		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine,
+		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold,
 		Open: n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
@@ -107,6 +108,10 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	// The host outlives the context: it has to hand over, and to finish the last calls.
 	hosting, stopHost := context.WithCancel(context.Background())
 	var g errgroup.Group
+	g.Go(func() error {
+		disk.Watch(ctx)
+		return nil
+	})
 	g.Go(func() error {
 		err := h.Run(hosting, n.transport)
 		end(err)

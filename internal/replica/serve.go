@@ -24,7 +24,7 @@ const (
 // requests are those that a replica has taken. Answered ones are swept out at each tick.
 type requests struct {
 	served   []*shard.Request // given to the Leader
-	followed []*shard.Request // given to the Machine's Follow
+	followed []*shard.Request // given to the Machine's Follow, or being warmed
 	parked   []parked         // waiting for an election
 }
 
@@ -36,7 +36,9 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id uint32, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
-		r.serve(req)
+		if !r.warm(req) {
+			r.serve(req)
+		}
 		return
 	}
 	view := s.View()
@@ -48,7 +50,7 @@ func (s *Set) Serve(id uint32, req *shard.Request) {
 }
 
 func (r *replica) serve(req *shard.Request) {
-	if len(r.served)+len(r.followed)+len(r.parked) >= maxOpen && r.sweep() >= maxOpen*7/8 {
+	if r.open() >= maxOpen && r.sweep() >= maxOpen*7/8 {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return
 	}
@@ -86,8 +88,10 @@ func (r *replica) sweep() int {
 	r.served = slices.DeleteFunc(r.served, (*shard.Request).Answered)
 	r.followed = slices.DeleteFunc(r.followed, (*shard.Request).Answered)
 	r.parked = slices.DeleteFunc(r.parked, parked.Answered)
-	return len(r.served) + len(r.followed) + len(r.parked)
+	return r.open()
 }
+
+func (r *requests) open() int { return len(r.served) + len(r.followed) + len(r.parked) }
 
 func (r *replica) expireRequests(now time.Duration) {
 	r.sweep()

@@ -10,6 +10,7 @@
 //	pledge.go      how the gate does without a voter that is away
 //	term.go        what a Leader may do: propose and confirm
 //	serve.go       requests, their deadlines, and who answers them
+//	warm.go        keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind
 //	membership.go  moving replicas and leadership to where the catalog wants them
 package replica
@@ -44,6 +45,8 @@ type Site struct {
 	Log      *slog.Logger
 	Counters *Counters
 	Terms    *Terms
+	// Cold reports whether reads of the engine are apt to wait for the disk.
+	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
 	// Fatal stops the node, and does not return.
@@ -66,6 +69,7 @@ type Set struct {
 	confirming []*term
 	afterSync  []func()
 	transfers  int // snapshots being sent
+	warmer     warmer
 	stopping   bool
 	oldDisk    bool
 	scratch    outgoing

@@ -51,6 +51,9 @@ type Machine interface {
 // Leader serves a shard for one term.
 type Leader interface {
 	Serve(*Request)
+	// Foresee returns the reads that serving a request would make of the engine, or
+	// nil. The host may run them on another goroutine first. It is only a hint.
+	Foresee(*Request) func(kv.Reader)
 	Tick()
 	// Report fills in the machine's part.
 	Report(*wire.Report)

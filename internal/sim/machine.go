@@ -115,6 +115,7 @@ func (m *machine) start(run uint64) {
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{Node: m.identity(), Run: run, Save: func(view *api.Delta) { d.view = view }})
 		},
+		Cold:               func() bool { return run%4 == 0 },
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,
 		SnapshotChunkBytes: m.snapshotChunkBytes,

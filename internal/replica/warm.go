@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// A read that goes to the disk would hold up every shard of its lane. So while
+// the node's data does not fit in memory, a request's reads are first made off
+// the lane, many at once, only to bring them into the engine's cache. The request
+// is then served as if it had just arrived, so no answer depends on any of this.
+
+// maxWarming bounds a lane's reads that are under way. Each takes a thread.
+const maxWarming = 16
+
+// warmer is a lane's queue of such reads. Open requests bound it.
+type warmer struct {
+	waiting []func()
+	running int
+}
+
+// warm reports whether it has taken the request, and will serve it later.
+func (r *replica) warm(req *shard.Request) bool {
+	s := r.set
+	if r.term == nil || r.term.leader == nil || !s.Cold() || r.open() >= maxOpen {
+		return false
+	}
+	read := r.term.leader.Foresee(req)
+	if read == nil {
+		return false
+	}
+	r.followed = append(r.followed, req)
+	r.expireSoon(req, s.Lane.Now())
+	s.warmer.waiting = append(s.warmer.waiting, func() {
+		if req.Answered() {
+			return
+		}
+		s.warmer.running++
+		committed := r.space.Committed()
+		s.Lane.Offload(func() { read(committed) }, func() {
+			s.warmer.running--
+			if !req.Answered() {
+				r.followed = slices.DeleteFunc(r.followed, func(other *shard.Request) bool { return other == req })
+				r.serve(req)
+			}
+			s.warmer.start()
+		})
+	})
+	s.warmer.start()
+	return true
+}
+
+func (w *warmer) start() {
+	for len(w.waiting) > 0 && w.running < maxWarming {
+		next := w.waiting[0]
+		w.waiting[0], w.waiting = nil, w.waiting[1:]
+		next()
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -89,6 +90,48 @@ func TestABuildResumesThroughCrashesOnBothSides(t *testing.T) {
 		s.Shard(11 + uint32(round)%7).FailOver()
 	}
 	orders.finish().list().shows(ids...)
+}
+
+// scanning begins a build over 26 records, two to a chunk, and counts the entries that its chunks carry.
+func scanning(t *testing.T) (s *story, orders build, ids []string, carried func() int) {
+	s = begin(t, func(s *story) { s.baseOptions.ChunkRows = 2 })
+	ids = s.openMany(26)
+	seen, entries := map[*shardtest.Step]bool{}, 0
+	s.Hold(func(step *shardtest.Step) bool {
+		if sent(chunk)(step) && !seen[step] {
+			seen[step], entries = true, entries+len(step.Request.GetChunk().Entries)
+		}
+		return false
+	})
+	return s, s.startBuild(openOrders()), ids, func() int { return entries }
+}
+
+func TestAPausedBuildStandsStillAndThenScansOnlyTheRest(t *testing.T) {
+	s, orders, ids, carried := scanning(t)
+	held := s.Hold(sent(chunk))
+	held.Await()
+	orders.Paused = true
+	orders.becomes(api.Index_BUILDING)
+	s.Run(time.Second)
+	held.Release()
+	before := carried()
+	s.Run(time.Minute)
+	s.expect(before < len(ids) && carried() == before, "it went from %d to %d entries while paused", before, carried())
+
+	orders.Paused = false
+	orders.becomes(api.Index_BUILDING).finish().list().shows(ids...)
+	s.expect(carried() == len(ids), "%d entries were sent for %d records", carried(), len(ids))
+}
+
+func TestACrashInABuildCostsEachSourceAChunkAtMost(t *testing.T) {
+	s, orders, ids, carried := scanning(t)
+	s.RunUntil(func() bool { return carried() >= len(ids)/2 })
+	orders.shard().FailOver()
+	for _, r := range orders.table.Ranges {
+		s.Shard(r.Shard).FailOver()
+	}
+	orders.finish().list().shows(ids...)
+	s.expect(carried() <= len(ids)+2*len(orders.table.Ranges), "%d entries were sent for %d records", carried(), len(ids))
 }
 
 func TestAUniqueBuildOverDuplicatesListsThem(t *testing.T) {

@@ -15,8 +15,11 @@ import (
 // this is a fixed share of all time, however many sources there are.
 
 const (
-	// Chunks may keep the log busy for one part in so many.
-	chunkShare = 4
+	// Chunks may keep the log busy for so many percent of the time: while the table
+	// is being written to, and while it is not but may still be read.
+	inUsePercent = 25
+	quietPercent = 75
+	inUseFor     = time.Second
 	// A longer wait was a fault, and says nothing of what a chunk costs.
 	maxChunkCost = 250 * time.Millisecond
 )
@@ -25,6 +28,8 @@ type pace struct {
 	open    int           // chunks that are proposed and not yet applied
 	counted time.Duration // their time is paid for up to here
 	freeAt  time.Duration // when the rest that they have earned is over
+	// Some source's log has grown lately, whether or not that changed this shard.
+	inUseUntil time.Duration
 }
 
 func (p *pace) begin(now time.Duration) {
@@ -37,7 +42,11 @@ func (p *pace) begin(now time.Duration) {
 func (p *pace) end(now time.Duration) time.Duration {
 	cost := min(now-p.counted, maxChunkCost)
 	p.open, p.counted = p.open-1, now
-	p.freeAt = max(p.freeAt, now-cost) + chunkShare*cost
+	percent := time.Duration(quietPercent)
+	if now < p.inUseUntil {
+		percent = inUsePercent
+	}
+	p.freeAt = max(p.freeAt, now-cost) + cost*100/percent
 	return p.freeAt - now
 }
 

@@ -9,7 +9,7 @@ import (
 func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
 	const cost, length = 2 * time.Millisecond, time.Minute
 	for _, sources := range []int{1, 30, 3000} {
-		var p pace
+		p := pace{inUseUntil: 2 * length}
 		var now, busy time.Duration
 		due := make([]time.Duration, sources)
 		for now < length {
@@ -21,8 +21,8 @@ func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
 			}
 			due[next] = now + p.end(now)
 		}
-		if share := float64(length/2) / float64(busy); share < 0.95*chunkShare || share > 1.05*chunkShare {
-			t.Errorf("%d sources took one part in %.2f", sources, share)
+		if percent := int(100 * busy / (length / 2)); percent < inUsePercent-2 || percent > inUsePercent+2 {
+			t.Errorf("%d sources took %d%% of the time", sources, percent)
 		}
 	}
 }

@@ -230,7 +230,9 @@ func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
 
 // reach notes that the entries reflect a source up to an LSN, and wakes whoever waited for that.
 func (x *indexer) reach(s *source, lsn uint64, proof *stamp) {
-	s.reached = max(s.reached, lsn)
+	if lsn > s.reached {
+		s.reached, x.pace.inUseUntil = lsn, x.tickedAt+inUseFor
+	}
 	if proof != nil {
 		s.prove(proof)
 		x.proved = true

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -65,9 +66,11 @@ func (c *Client) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryRe
 		if id = schema.Hash(value) + uint64(index.Build); len(req.Tokens) == 0 && !index.Definition.Unique {
 			bucket = c.relays.draw(id)
 		}
-		return target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique}, err
+		return target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}, err
 	})
-	c.relays.note(id, reply.GetQuery().GetRelays())
+	if !errors.Is(err, ErrOverloaded) {
+		c.relays.note(id, reply.GetQuery().GetRelays())
+	}
 	return reply.GetQuery(), err
 }
 

@@ -27,7 +27,7 @@ func (r *relays) of(id uint64) uint32 {
 	return 0
 }
 
-// note takes what a page said. A query that failed says 0, so the next goes to the first bucket.
+// note takes what a page said. A query that failed says 0, in case its relay was the cause.
 func (r *relays) note(id uint64, n uint32) {
 	if n = min(n, maxRelays); n != r.of(id) {
 		r[uint8(id)].Store(id&^maxRelays | uint64(n))

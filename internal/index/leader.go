@@ -20,8 +20,7 @@ type leader struct {
 	heat       heat
 	pace       pace
 	heads      *heads
-	// By query, those that wait to share its next answer.
-	sharing map[string][]*shard.Request
+	sharing    sharing
 	// The pages with tokens that are waiting for checks.
 	readings []*reading
 	// Requests that came before the definition.
@@ -32,20 +31,23 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
-	l := &leader{machine: m, term: term, heads: newHeads(m.options.HeadBytes), sharing: map[string][]*shard.Request{}}
+	l := &leader{machine: m, term: term, heads: newHeads(m.options.HeadBytes), sharing: sharing{}}
 	l.Tick()
 	return l
 }
 
 // Follow lets any replica answer a lookup that finds its record: the base shard
-// vouches for a hit, wherever the hint came from.
+// vouches for a hit, wherever the hint came from. Any replica may also be a relay.
 func (m *machine) Follow(env shard.Env, req *shard.Request) bool {
 	q := req.GetQuery()
-	if q == nil || m.index == nil || !m.unique() || m.refusal(env.View()) != nil {
+	if q == nil || m.index == nil || m.refusal(env.View()) != nil {
 		return false
 	}
 	plan, err := m.plan(env.View(), q)
-	if err != nil {
+	if err == nil && m.relayable(plan) {
+		m.relay(env, m.relaying, req, plan)
+		return true
+	} else if err != nil || !m.unique() {
 		return false
 	}
 	holders := m.holders(plan.Value)

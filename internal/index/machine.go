@@ -73,6 +73,8 @@ type machine struct {
 	// By unique value, the version and key of its one entry, or nothing if it
 	// has none. Not replicated: it only saves reads.
 	owners *recent.Cache
+	// The queries that this replica relays while it does not lead. Not replicated either.
+	relaying sharing
 
 	// Nil until defined.
 	table   *api.Table
@@ -92,7 +94,7 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 	options.MaxShare = cmp.Or(options.MaxShare, schema.MaxLimit)
 	options.HeadBytes = cmp.Or(options.HeadBytes, 16<<20)
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
-	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes)}
+	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes), relaying: sharing{}}
 	wire.MustDecode(m.state, state)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}

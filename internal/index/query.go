@@ -73,8 +73,10 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 		return
 	}
 	switch bucket := req.GetBucket() != nil; {
+	case req.GetQuery() != nil && l.relayable(p):
+		l.relay(l.term, l.sharing, req, p)
 	case !bucket && !l.isFirstBucket(p.Value):
-		l.relay(req, q, p)
+		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", l.id))
 	case l.unique():
 		l.lookUp(req, p.Plan) // Always current, so it need not wait for tokens.
 	case l.term.Now()-l.indexer.startedAt < firstAnswersWait && l.indexer.lag() == unknownLag:
@@ -85,7 +87,7 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 	default:
 		l.heat.reads.add(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 		if width := l.width(p.Value); width > 1 && len(p.positions) == 0 {
-			l.share(req, q, time.Duration(width)*bucketGap, func(joint *shard.Request, _ int) { l.answer(joint, q, p) })
+			l.sharing.share(l.term, req, q, time.Duration(width)*bucketGap, func(joint *shard.Request, _ int) { l.answer(joint, q, p) })
 		} else {
 			l.answer(req, q, p)
 		}

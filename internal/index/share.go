@@ -24,23 +24,26 @@ const (
 	maxGap          = 10 * time.Millisecond
 )
 
+// sharing holds, by query, those that wait for its gap to end. It must not outlive the timers of its Env.
+type sharing map[string][]*shard.Request
+
 // share calls serve with a joint request, which stands for this one and n-1
 // others. The host does not know of it, so serve must end it by its deadline.
-func (l *leader) share(req *shard.Request, q *api.QueryRequest, gap time.Duration, serve func(joint *shard.Request, n int)) {
+func (s sharing) share(env shard.Env, req *shard.Request, q *api.QueryRequest, gap time.Duration, serve func(joint *shard.Request, n int)) {
 	key := string(wire.Encode(q))
-	waiting, inGap := l.sharing[key]
-	if l.sharing[key] = append(waiting, req); inGap {
+	waiting, inGap := s[key]
+	if s[key] = append(waiting, req); inGap {
 		return
 	}
 	var begin func()
 	begin = func() {
-		all := l.sharing[key]
+		all := s[key]
 		if len(all) == 0 {
-			delete(l.sharing, key)
+			delete(s, key)
 			return
 		}
-		l.sharing[key] = nil
-		l.term.After(min(gap, maxGap), begin)
+		s[key] = nil
+		env.After(min(gap, maxGap), begin)
 		serve(join(all), len(all))
 	}
 	begin()
@@ -59,17 +62,18 @@ func join(all []*shard.Request) *shard.Request {
 	return joint
 }
 
-// relay serves a query for another shard's value. Clients send it those of a
-// much-read value, whose first bucket then hears of them only once in each gap.
-// A relay keeps nothing and vouches for nothing, so it need not even be the leader still.
-func (l *leader) relay(req *shard.Request, q *api.QueryRequest, p plan) {
-	if l.unique() || len(p.positions) > 0 {
-		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", l.id))
-		return
-	}
-	gap := relayGapQueries * time.Second / time.Duration(l.options.HotReads)
-	l.share(req, q, gap, func(joint *shard.Request, n int) {
+// relayable reports whether a query is for another shard's value, and may be passed on.
+func (m *machine) relayable(p plan) bool {
+	return !m.unique() && len(p.positions) == 0 && !m.isFirstBucket(p.Value)
+}
+
+// relay passes a query on. Clients send it those of a much-read value, whose first
+// bucket then hears of them only once in each gap. A relay keeps nothing and
+// vouches for nothing, so any replica can be one, even if its shard has no leader.
+func (m *machine) relay(env shard.Env, among sharing, req *shard.Request, p plan) {
+	q, gap := req.GetQuery(), relayGapQueries*time.Second/time.Duration(m.options.HotReads)
+	among.share(env, req, q, gap, func(joint *shard.Request, n int) {
 		ask := &wire.Request{CatalogVersion: joint.CatalogVersion, Op: &wire.Request_Relay{Relay: &wire.Relay{Query: q, Queries: uint32(n)}}}
-		l.term.Call(schema.BucketShard(l.index.Ranges, p.Value, 0), ask, joint.Deadline-l.term.Now(), joint.Reply)
+		env.Call(schema.BucketShard(m.index.Ranges, p.Value, 0), ask, joint.Deadline-env.Now(), joint.Reply)
 	})
 }

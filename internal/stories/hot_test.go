@@ -208,7 +208,7 @@ func TestAMuchReadValueHasRelaysForAsLongAsThatLasts(t *testing.T) {
 	s.expect(read(relay, 300) == 0, "a value that has cooled still has relays")
 }
 
-func TestADeposedRelayStillGivesTheRightAnswer(t *testing.T) {
+func TestARelayNeedsNoLeader(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(fourShards())
 	s.openMany(2)
@@ -216,5 +216,9 @@ func TestADeposedRelayStillGivesTheRightAnswer(t *testing.T) {
 	orders.queryAt(relay, &api.QueryRequest{}).shows("a", "b")
 	s.Hold(changes)
 	s.closeOrder("a").succeeds()
+	orders.queryAt(relay, &api.QueryRequest{}).shows("b")
+
+	relay = orders.bucket(doc(`"merchant":1`), 1)
+	relay.Crash()
 	orders.queryAt(relay, &api.QueryRequest{}).shows("b")
 }

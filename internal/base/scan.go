@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/failpoint"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -69,10 +70,20 @@ func (l *leader) startScans() {
 			s.rows = 0
 		default:
 			s.busy, s.rows = true, min(max(chunkGrowth*s.rows, sliceRows), l.options.ChunkRows)
-			l.term.Background(func(finish func()) {
-				l.readSlice(&chunk{scanner: s, build: b, lsn: l.state.Lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish})
-			})
+			l.term.Background(func(finish func()) { l.beginChunk(b, s, finish) })
 		}
+	}
+}
+
+// beginChunk may have waited long for its turn. If the build has gone meanwhile, so
+// may its shards, and a chunk for those would hold up the lane's other scans until its timeout.
+func (l *leader) beginChunk(b *build, s *scanner, finish func()) {
+	c := &chunk{scanner: s, build: b, lsn: l.state.Lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish}
+	if topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING {
+		l.readSlice(c)
+	} else {
+		c.nextAt = l.term.Now() + scanRetry
+		l.endChunk(c)
 	}
 }
 

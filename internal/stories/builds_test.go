@@ -298,3 +298,16 @@ func TestARepairGoesByTheRecordAsItIsNow(t *testing.T) {
 	repairs := []*call{orders.repair("ann", 1), orders.repair("bob", 2)}
 	orders.list(closing.token(), repairs[0].token(), repairs[1].token()).shows("bob")
 }
+
+// Such chunks held a lane's background slots until they timed out, and stalled every build for minutes.
+func TestNoChunkIsSentForABuildThatTheCatalogHasDropped(t *testing.T) {
+	s := begin(t)
+	s.open("ann", 1).succeeds()
+	chunks := s.Hold(sent(chunk))
+	orders := s.startBuild(openOrders())
+	chunks.Await()
+	s.Hold(commits(s.home("ann"))) // It goes on keeping the build.
+	orders.becomes(api.Index_DROPPING)
+	s.Run(10 * time.Second)
+	s.expect(chunks.Count() == 1, "%d chunks were sent", chunks.Count())
+}

@@ -36,7 +36,11 @@ type Poller struct {
 // Conn is an ordinary connection until it is served.
 type Conn struct {
 	net.Conn
-	fd    int // -1 until served
+	// fd is -1 until served. It is closed under this lock and the poller's, so either keeps it open.
+	fd      int
+	writing sync.Mutex
+	closed  bool
+
 	reads int // left in this poll
 	read  func() error
 	ended chan error
@@ -105,23 +109,23 @@ func (p *Poller) Poll() {
 // Wrap prepares a connection for Serve.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn, fd: -1} }
 
-// Serve has Poll call read whenever c has something. Read must go on until it
-// gets an error, and return that. Serve returns the first that is not ErrDrained.
-func (p *Poller) Serve(ctx context.Context, c *Conn, read func() error) error {
-	if err := p.add(c, read); err != nil {
-		return err
-	}
-	select {
-	case err := <-c.ended:
-		return err
-	case <-ctx.Done():
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.conns[int32(c.fd)] == c {
-			p.remove(c)
+// Serve has Poll call read whenever c has something. Read must go on until it gets
+// an error, and return that. The caller must then call wait, which returns the
+// first that is not ErrDrained, and leaves c closed. No write may be under way during Serve.
+func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) error, err error) {
+	return func(ctx context.Context) error {
+		select {
+		case err := <-c.ended:
+			return err
+		case <-ctx.Done():
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if !c.closed {
+				p.remove(c)
+			}
+			return ctx.Err()
 		}
-		return ctx.Err()
-	}
+	}, p.add(c, read)
 }
 
 // add takes a copy of the socket, and closes the one that the runtime watches.
@@ -138,6 +142,7 @@ func (p *Poller) add(c *Conn, read func() error) error {
 	_ = c.Close()
 	c.read, c.ended = read, make(chan error, 1)
 	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}); err != nil {
+		c.closed = true
 		return errors.Join(err, unix.Close(c.fd))
 	}
 	p.conns[int32(c.fd)] = c
@@ -147,6 +152,9 @@ func (p *Poller) add(c *Conn, read func() error) error {
 func (p *Poller) remove(c *Conn) {
 	delete(p.conns, int32(c.fd))
 	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, c.fd, nil)
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.closed = true
 	_ = unix.Close(c.fd)
 }
 
@@ -172,21 +180,29 @@ func (c *Conn) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-// Write fails if a served connection has no room. Only acknowledgements go this way.
-func (c *Conn) Write(data []byte) (int, error) {
+// TryWrite writes without waiting, and returns how much the kernel took. Until
+// the connection is served it may wait, so write no more than fits a new socket.
+func (c *Conn) TryWrite(data []byte) (int, error) {
 	if c.fd < 0 {
 		return c.Conn.Write(data)
 	}
-	if n := WriteSome(uintptr(c.fd), data); n < len(data) {
-		return n, io.ErrShortWrite
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.closed {
+		return 0, net.ErrClosed
 	}
-	return len(data), nil
+	n, errno := quietCall(unix.SYS_WRITE, uintptr(c.fd), data)
+	if errno != 0 && errno != unix.EAGAIN {
+		return 0, os.NewSyscallError("write", errno)
+	}
+	return n, nil
 }
 
-// WriteSome writes without waiting, and returns how much the kernel took.
-func WriteSome(fd uintptr, data []byte) int {
-	n, _ := quietCall(unix.SYS_WRITE, fd, data)
-	return n
+// AwaitRoom returns when TryWrite is worth another try. If the connection has been
+// closed, it may watch another for a moment, which does no harm.
+func (c *Conn) AwaitRoom() {
+	const timeoutMs = 50
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLOUT}}, timeoutMs)
 }
 
 // A system call that may block wakes the runtime's monitor thread, which on a

@@ -4,8 +4,10 @@ package poller
 
 import (
 	"context"
+	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 // Poller only tells its owner when something has been read.
@@ -32,10 +34,14 @@ func (p *Poller) Readable() <-chan struct{} { return p.readable }
 // Wrap prepares a connection for Serve.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
 
-// Serve calls read, whose reads block, until it fails.
-func (p *Poller) Serve(_ context.Context, c *Conn, read func() error) error {
+// Serve returns a function that calls read, whose reads block, until it fails.
+func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) error, err error) {
 	c.readable = p.readable
-	return read()
+	return func(ctx context.Context) error {
+		defer c.Close()
+		defer context.AfterFunc(ctx, func() { _ = c.Close() })()
+		return read()
+	}, nil
 }
 
 // Read first wakes the loop, since the last read's frames may have left answers to flush.
@@ -47,8 +53,20 @@ func (c *Conn) Read(into []byte) (int, error) {
 	return c.Conn.Read(into)
 }
 
-// WriteSome writes without waiting, and returns how much the kernel took.
-func WriteSome(fd uintptr, data []byte) int {
-	n, _ := syscall.Write(int(fd), data)
-	return max(n, 0)
+// TryWrite writes without waiting, and returns how much the kernel took.
+func (c *Conn) TryWrite(data []byte) (n int, err error) {
+	raw, err := c.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Write(func(fd uintptr) bool {
+		if n, err = syscall.Write(int(fd), data); errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR) {
+			err = nil
+		}
+		return true
+	})
+	return max(n, 0), errors.Join(closed, err)
 }
+
+// AwaitRoom returns when TryWrite is worth another try.
+func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }

@@ -65,18 +65,17 @@ func (n *node) connect(ctx context.Context, secure bool, got func()) (net.Conn, 
 		must(0, server.Handshake())
 	}
 	buffer := make([]byte, 1000)
-	n.workers.Go(func() {
-		ended <- n.Serve(ctx, socket, func() error {
-			for {
-				size, err := near.Read(buffer)
-				if err != nil {
-					return err
-				}
-				n.read.Add(int64(size))
-				got()
+	wait := must(n.Serve(socket, func() error {
+		for {
+			size, err := near.Read(buffer)
+			if err != nil {
+				return err
 			}
-		})
-	})
+			n.read.Add(int64(size))
+			got()
+		}
+	}))
+	n.workers.Go(func() { ended <- wait(ctx) })
 	return sender, ended
 }
 

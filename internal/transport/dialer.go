@@ -58,24 +58,20 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 }
 
 // openLink makes a connection for frames, which is closed when the context ends.
-func (d *Dialer) openLink(ctx context.Context, address string) (*link, *socket, error) {
+func (d *Dialer) openLink(ctx context.Context, address string) (*link, error) {
 	conn, err := d.Dial(ctx, address)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	s, err := newSocket(conn)
-	if err != nil {
-		return nil, nil, err
-	}
+	l := newLink(ctx, conn)
 	// This and the greetings fit in any new socket, so they need no flush.
-	_, _ = s.Write([]byte{linkMagic})
-	if d.TLS == nil {
-		return newLink(s, ackBufferBytes), s, nil
+	_, _ = l.socket.Write([]byte{linkMagic})
+	if d.TLS != nil {
+		config := d.TLS.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+		l.secure(tls.Client(l.socket, config))
 	}
-	config := d.TLS.Clone()
-	config.ServerName, _, _ = net.SplitHostPort(address)
-	return newLink(tls.Client(s, config), ackBufferBytes), s, nil
+	return l, nil
 }
 
 // openTunnel cannot read too far: a node says nothing until it is spoken to.

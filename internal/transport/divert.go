@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/ledgerline/ledgerline/internal/poller"
 )
 
 // firstByteTimeout bounds how long a connection may be open without saying what it is for.
@@ -79,7 +77,7 @@ func (d *diverter) sort(conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(firstByteTimeout))
 	_, err := io.ReadFull(conn, first)
 	if err == nil && first[0] == linkMagic {
-		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.serve(poller.Wrap(conn), d.serving))
+		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.serve(conn, d.serving))
 	} else if err == nil && conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}) {
 		return
 	}

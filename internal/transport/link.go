@@ -2,38 +2,51 @@ package transport
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/ledgerline/ledgerline/internal/poller"
 )
 
 // A connection for frames shares the gRPC port, and differs in its first byte.
 // TLS, if any, begins after that byte. Then come messages, each after its length
 // in four bytes: a Hello one way and a Welcome the other, and from then on frames
-// one way and empty acknowledgements the other.
+// and empty acknowledgements, both ways.
 const (
 	linkMagic   = 'L'
 	lengthBytes = 4
 
 	maxGreetingBytes = 64 << 10
 	maxFrameBytes    = 256 << 20
-	// A node may have hundreds of these, so the end that only reads acknowledgements has next to none.
-	frameBufferBytes = 16 << 10
-	ackBufferBytes   = 16
+	// A node may have hundreds of these.
+	readBufferBytes = 16 << 10
 )
 
 // link is one end of such a connection.
 type link struct {
-	conn   net.Conn
+	socket *socket
+	conn   net.Conn // the socket, or TLS over it
 	reader *bufio.Reader
 	// The message that is coming in, and how much of it has.
 	message []byte
 	read    int
 }
 
-func newLink(conn net.Conn, bufferBytes int) *link {
-	return &link{conn: conn, reader: bufio.NewReaderSize(conn, bufferBytes)}
+// newLink takes a connection, which is closed when the context ends.
+func newLink(ctx context.Context, conn net.Conn) *link {
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	s := &socket{Conn: poller.Wrap(conn)}
+	return &link{socket: s, conn: s, reader: bufio.NewReaderSize(s, readBufferBytes)}
+}
+
+// secure must precede the greetings.
+func (l *link) secure(conn *tls.Conn) {
+	l.conn = conn
+	l.reader.Reset(conn)
 }
 
 // putMessage fills a piece that is lengthBytes longer than the message.

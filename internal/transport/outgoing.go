@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -18,17 +16,11 @@ const (
 	maxBackoff   = 500 * time.Millisecond
 	idleTimeout  = time.Minute
 
-	// A receiver acknowledges a frame once both ackInterval and ackFrames have
-	// passed since it last did; most pairs of a large cluster are nearly silent.
-	// A sender that has waited patience for that, or for a welcome, hangs up.
-	// Left to itself, TCP would take as long to notice that a partition has
-	// healed as the partition had lasted.
-	ackInterval = time.Second
-	ackFrames   = 8
-	patience    = 3 * time.Second
+	// A sender waits so long for the first frame on a connection that the peer has
+	// made. When two dial at once, the lower id tires first, and its own is used.
+	lowerWaits  = 10 * time.Millisecond
+	higherWaits = 100 * time.Millisecond
 )
-
-var errSilent = errors.New("it does not answer")
 
 // runSender keeps a connection to the peer for as long as there are frames for it.
 func (p *peer) runSender() {
@@ -78,45 +70,80 @@ func (p *peer) awaitFrames() bool {
 	return true
 }
 
-// connectAndSend runs one connection until it breaks, or until it is idle: then err is nil.
+// connectAndSend sends by one connection until it breaks, or until it is idle: then err is nil.
 func (p *peer) connectAndSend() (connected bool, err error) {
+	c := p.borrow()
+	if c == nil {
+		if c, err = p.dial(); err != nil {
+			return false, err
+		}
+		if theirs := p.borrow(); theirs != nil {
+			c.hangUp(nil)
+			c = theirs
+		}
+	}
+	p.chosenAt = p.t.numbers.Add(1)
+	err = p.pump(c)
+	c.hangUp(err)
+	if c.watch.quietFor() > idleTimeout/2 {
+		return true, nil // Either end may be the first to tire of it.
+	}
+	return true, context.Cause(c.life)
+}
+
+// borrow returns the connection that the peer has made, if it will do. Sending by
+// that one lets frames carry TCP's acknowledgements, which saves a third of all packets.
+//
+// The peer drops frames from a connection once it has had one from a connection
+// that it numbered later. It has numbered any that has spoken or welcomed. So one
+// whose hello came after the last was chosen has a higher number, as has a new dial.
+func (p *peer) borrow() *connection {
+	c := p.offered.Load()
+	if c == nil || c.number < p.chosenAt {
+		return nil
+	}
+	wait := higherWaits
+	if p.t.Identity().Node.Id < p.id {
+		wait = lowerWaits
+	}
+	select {
+	case <-c.spoken:
+		if c.life.Err() == nil {
+			return c
+		}
+	case <-c.life.Done():
+	case <-time.After(wait):
+	}
+	return nil
+}
+
+func (p *peer) dial() (_ *connection, err error) {
 	node := p.locate()
 	if node == nil {
-		return false, errors.New("its address is not known")
+		return nil, errors.New("its address is not known")
 	}
-	ctx, hangUp := context.WithCancelCause(p.t.ctx)
-	defer hangUp(nil)
+	life, hangUp := context.WithCancelCause(p.t.ctx)
+	defer time.AfterFunc(patience, func() { hangUp(errSilent) }).Stop()
 	defer func() {
-		// Hanging up closes the socket, and the reason for that says more than its effect.
-		if errors.Is(err, net.ErrClosed) {
-			err = context.Cause(ctx)
+		if err != nil {
+			// Hanging up closes the socket, and the reason for that says more than its effect.
+			hangUp(err)
+			err = context.Cause(life)
 		}
 	}()
-	watch := newWatchdog(func() { hangUp(errSilent) })
-	defer watch.timer.Stop()
-
-	l, s, err := p.t.dialer.openLink(ctx, node.Address)
+	l, err := p.t.dialer.openLink(life, node.Address)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if err := p.greet(l, node); err != nil {
-		return false, err
+		return nil, err
 	}
-	watch.heard()
-
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	defer hangUp(nil)
-	reader.Go(func() {
-		for {
-			if _, err := l.receive(0); err != nil {
-				hangUp(err)
-				return
-			}
-			watch.heard()
-		}
-	})
-	return true, p.pump(ctx, &writer{link: l, socket: s, outbox: p.outbox, watch: watch})
+	c := p.t.newConnection(life, hangUp, l)
+	wait, err := p.t.poller.Serve(l.socket.Conn, p.receiver(c))
+	if err == nil && !p.t.spawn(func() { hangUp(wait(life)) }) {
+		err = wait(life) // The transport is closing.
+	}
+	return c, err
 }
 
 // greet makes sure that the store at the other end is the one that was meant.
@@ -146,54 +173,23 @@ func (p *peer) greet(l *link, node *api.Node) error {
 	return nil
 }
 
-func (p *peer) pump(ctx context.Context, w *writer) error {
-	p.writer.Store(w)
-	defer p.writer.Store(nil)
+func (p *peer) pump(c *connection) error {
+	p.current.Store(c)
+	defer p.current.Store(nil)
 	idle := time.NewTicker(idleTimeout)
 	defer idle.Stop()
 	for {
-		if err := w.writeAll(); err != nil {
+		if err := c.writeAll(p.outbox); err != nil {
 			return err
 		}
 		select {
 		case <-p.outbox.Ready():
 		case <-idle.C:
-			if w.idle() {
+			if c.watch.quietFor() > idleTimeout {
 				return nil
 			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		case <-c.life.Done():
+			return nil
 		}
 	}
-}
-
-// watchdog acts when the other end has owed an answer for too long.
-type watchdog struct {
-	mu        sync.Mutex
-	timer     *time.Timer
-	owed      bool
-	lastHeard time.Time
-	sent      int // writes since then, each of one frame or more
-}
-
-// newWatchdog starts with an answer owed: the welcome.
-func newWatchdog(act func()) *watchdog {
-	return &watchdog{timer: time.AfterFunc(patience, act), owed: true}
-}
-
-func (w *watchdog) sending() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	// The margin allows for the two clocks running at different rates.
-	if w.sent++; !w.owed && w.sent >= ackFrames && time.Since(w.lastHeard) > ackInterval+ackInterval/10 {
-		w.owed = true
-		w.timer.Reset(patience)
-	}
-}
-
-func (w *watchdog) heard() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.timer.Stop()
-	w.owed, w.lastHeard, w.sent = false, time.Now(), 0
 }

@@ -18,10 +18,12 @@ type peer struct {
 
 	outbox    *rpc.Outbox
 	unflushed atomic.Bool
-	// writer is nil while there is no connection.
-	writer atomic.Pointer[writer]
-	// sending is set while a goroutine runs the outgoing connection.
+	// current is the connection that frames are sent by, and offered the peer's last dial. Either may be nil.
+	current, offered atomic.Pointer[connection]
+	// sending is set while a goroutine runs the sender, which alone uses chosenAt.
 	sending atomic.Bool
+	// chosenAt is a number drawn when a connection last became current.
+	chosenAt uint64
 	// greeted is signalled when the peer is seen to be up, to cut a backoff short.
 	greeted chan struct{}
 	learned atomic.Pointer[sighting]
@@ -58,7 +60,7 @@ func (p *peer) send(frame []byte) {
 
 func (p *peer) flush() {
 	p.unflushed.Store(false)
-	if w := p.writer.Load(); w != nil && w.tryWrite() {
+	if c := p.current.Load(); c != nil && c.tryWrite(p.outbox) {
 		return
 	}
 	p.outbox.Wake()

@@ -1,9 +1,7 @@
 package transport
 
 import (
-	"net"
 	"sync"
-	"syscall"
 
 	"github.com/ledgerline/ledgerline/internal/poller"
 )
@@ -11,35 +9,19 @@ import (
 // socket is a connection whose Write never blocks, so that a lane may call it,
 // also through TLS. What the kernel has no room for is kept until flush.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
-	// tryWrite is made once, for a closure would be allocated on each Write.
-	tryWrite func(fd uintptr) bool
-
-	mu     sync.Mutex
-	unsent []byte // in Write, what is left of its argument
-	kept   []byte
-}
-
-func newSocket(conn net.Conn) (*socket, error) {
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	s := &socket{Conn: conn, raw: raw}
-	s.tryWrite = func(fd uintptr) bool {
-		// After any error all is kept, and flush meets that error again.
-		s.unsent = s.unsent[poller.WriteSome(fd, s.unsent):]
-		return true
-	}
-	return s, err
+	*poller.Conn
+	mu   sync.Mutex
+	kept []byte
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unsent = data
+	taken := 0
 	if len(s.kept) == 0 {
-		_ = s.raw.Write(s.tryWrite)
+		taken, _ = s.TryWrite(data) // After an error all is kept, and flush meets that error again.
 	}
-	s.kept, s.unsent = append(s.kept, s.unsent...), nil
+	s.kept = append(s.kept, data[taken:]...)
 	return len(data), nil
 }
 
@@ -50,12 +32,25 @@ func (s *socket) behind() bool {
 	return len(s.kept) > 0
 }
 
-func (s *socket) flush() (err error) {
+// flush waits without the lock, for the loop may have an acknowledgement to write.
+func (s *socket) flush() error {
+	for {
+		if done, err := s.writeKept(); done || err != nil {
+			return err
+		}
+		s.AwaitRoom()
+	}
+}
+
+func (s *socket) writeKept() (done bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.kept) > 0 {
-		_, err = s.Conn.Write(s.kept)
+	if len(s.kept) == 0 {
+		return true, nil
+	}
+	taken, err := s.TryWrite(s.kept)
+	if s.kept = s.kept[taken:]; len(s.kept) == 0 {
 		s.kept = nil
 	}
-	return err
+	return s.kept == nil, err
 }

@@ -1,5 +1,5 @@
 // Package transport carries frames between the nodes of one cluster, over one
-// connection for each peer and direction.
+// connection for each peer, which either may have made.
 //
 // It promises the host that
 //   - Send never blocks, and a frame may be lost;
@@ -42,8 +42,8 @@ type Transport struct {
 	// host is set once, before ready is closed.
 	host  Host
 	ready chan struct{}
-	// accepted numbers the incoming connections.
-	accepted  atomic.Uint64
+	// numbers orders the connections.
+	numbers   atomic.Uint64
 	peers     sync.Map // node id to *peer
 	poller    *poller.Poller
 	unflushed struct {

@@ -147,6 +147,36 @@ func TestAPeerThatTheViewLacksIsAnswered(t *testing.T) {
 	b.reach(t, a, 2)
 }
 
+func TestAPeerAnswersByTheCallersConnection(t *testing.T) {
+	a, b := pair(t, &Dialer{})
+	a.reach(t, b, 1)
+	const count = 3_000_000 // more than the sockets hold
+	for i := range uint64(count / 1000) {
+		b.Send(1, bytes.Repeat(binary.BigEndian.AppendUint64(nil, i), 1000))
+	}
+	eventually(t, "every frame", func() bool { return len(a.numbers()) == count })
+	if !slices.IsSorted(a.numbers()) || a.peer(2).offered.Load() != nil {
+		t.Error("frames were reordered, or the peer dialled")
+	}
+	a.stop()
+	eventually(t, "Disconnected", func() bool { return b.disconnected.Load() > 0 })
+}
+
+func TestTwoThatDialAtOnceLoseNothing(t *testing.T) {
+	for range 20 {
+		a, b := pair(t, &Dialer{})
+		const count = 1000
+		for i := range uint64(count) {
+			a.send(b, i)
+			b.send(a, i)
+		}
+		eventually(t, "every frame", func() bool { return len(a.numbers())+len(b.numbers()) == 2*count })
+		if !slices.IsSorted(a.numbers()) || !slices.IsSorted(b.numbers()) || a.disconnected.Load()+b.disconnected.Load() != 0 {
+			t.Error("frames were reordered, or a connection broke")
+		}
+	}
+}
+
 func TestAPeerThatHasMovedIsFollowed(t *testing.T) {
 	a, b := pair(t, &Dialer{})
 	b.knows(&api.Node{Id: 1, Name: "a", Store: 11, Address: "127.0.0.1:1"}, b.node)

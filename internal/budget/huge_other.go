@@ -2,5 +2,7 @@
 
 package budget
 
-// PreferHugePages does nothing here.
-func PreferHugePages(int64) {}
+import "context"
+
+// UseHugePages does nothing here.
+func UseHugePages(int64) (warm func(context.Context)) { return func(context.Context) {} }

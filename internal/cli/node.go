@@ -49,8 +49,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
 			// With a single thread, a compaction would hold up every request for a time slice.
 			runtime.GOMAXPROCS(max(cores, cfg.Lanes+2))
-			budget.PreferHugePages(cfg.MemoryBytes)
+			warm := budget.UseHugePages(cfg.MemoryBytes)
 			budget.PaceCollector(cfg.MemoryBytes)
+			go warm(cmd.Context()) // It ends with the process.
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

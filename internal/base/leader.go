@@ -90,7 +90,7 @@ func (l *leader) Tick() {
 	l.followCatalog()
 	l.startScans()
 	l.trimLog(now)
-	if !l.hasResults() {
+	if l.results() == 0 {
 		l.ageAt = now + time.Minute
 	} else if now >= l.ageAt {
 		l.ageAt = now + time.Minute
@@ -99,7 +99,7 @@ func (l *leader) Tick() {
 }
 
 func (l *leader) Report(r *wire.Report) {
-	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes()}
+	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), Results: l.results()}
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done})
 	}

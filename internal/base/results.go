@@ -46,6 +46,7 @@ func (m *machine) keepResult(request []byte, result *wire.Result) {
 	if bytes.Compare(request, epoch.LastRequest) > 0 {
 		epoch.LastRequest = append(epoch.LastRequest[:0:0], request...)
 	}
+	epoch.Results++
 	m.key = resultKey(m.key[:0], epoch.Number, request)
 	m.set(m.key, result)
 }
@@ -67,13 +68,11 @@ func (m *machine) result(request []byte) *wire.Result {
 	return nil
 }
 
-func (m *machine) hasResults() bool {
+func (m *machine) results() (kept uint64) {
 	for _, epoch := range m.state.Epochs {
-		if len(epoch.LastRequest) > 0 {
-			return true
-		}
+		kept += epoch.Results
 	}
-	return false
+	return kept
 }
 
 func (m *machine) ageResults() {

@@ -2,11 +2,20 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/bench/report"
 	"github.com/ledgerline/ledgerline/internal/quillmart"
 )
+
+const (
+	quarters     = 4
+	keptInterval = 5 * time.Second
+)
+
+// keptMetrics should level off: request ids after fifteen minutes, and the others sooner.
+var keptMetrics = []string{"request_ids", "change_log_bytes", "log_segments", "index_intents"}
 
 // Churn runs the mix for long, at half of the capacity, and compares its end
 // with its beginning. Then it puts closed orders ahead of a merchant's open ones.
@@ -15,11 +24,24 @@ func (r *Runner) Churn(ctx context.Context, closed int64) (*report.Result, error
 	if err != nil {
 		return nil, err
 	}
-	result, err := r.measure(ctx, r.even("churn", "", rate, r.Duration))
+	t := r.even("churn", "", rate, r.Duration)
+	var kept [quarters]map[string]float64
+	if r.scrape != nil && r.Part.Index == 0 {
+		t.during = func(ctx context.Context, start time.Time) error {
+			kept = r.watchKept(ctx, start)
+			return nil
+		}
+	}
+	result, err := r.measure(ctx, t)
 	if err != nil {
 		return nil, err
 	}
 	churnFigures(result)
+	for _, name := range keptMetrics {
+		for i := 0; i < quarters && kept[i] != nil; i++ {
+			result.Note(fmt.Sprintf("most_%s_in_quarter_%d", name, i+1), kept[i][name])
+		}
+	}
 	if r.Part.Count > 1 || closed == 0 {
 		return result, nil
 	}
@@ -40,6 +62,20 @@ func (r *Runner) Churn(ctx context.Context, closed int64) (*report.Result, error
 	result.Note("page_behind_closed_p99_ms", waits[1].P99)
 	result.AtMost("page_behind_closed_ratio", ratio(waits[1].P50, waits[0].P50), 2)
 	return result, nil
+}
+
+// watchKept returns the most that the cluster has kept of each thing, in each quarter of the run.
+func (r *Runner) watchKept(ctx context.Context, start time.Time) (most [quarters]map[string]float64) {
+	for at := keptInterval; at < r.Duration && sleepUntil(ctx, start.Add(at)); at += keptInterval {
+		quarter, metrics := at*quarters/r.Duration, r.scrape()
+		if most[quarter] == nil {
+			most[quarter] = map[string]float64{}
+		}
+		for _, name := range keptMetrics {
+			most[quarter][name] = max(most[quarter][name], metrics.Sum("ledgerline_"+name))
+		}
+	}
+	return most
 }
 
 func churnFigures(r *report.Result) {

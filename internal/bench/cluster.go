@@ -182,7 +182,7 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	for _, node := range catalog.Nodes {
 		c.urls = append(c.urls, scheme+node.HttpAddress)
 	}
-	c.Nodes, c.profileServers = len(c.urls), c.profileNodes
+	c.Nodes, c.profileServers, c.scrape = len(c.urls), c.profileNodes, c.metrics
 	if c.local == nil && c.Part.Index == 0 {
 		c.Meter = &usage.Remote{URLs: c.urls, Web: c.web}
 	} else if c.local == nil {

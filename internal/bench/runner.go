@@ -40,6 +40,8 @@ type Runner struct {
 	Meter usage.Meter
 	// profileServers, unless nil, profiles the servers into files that begin with a prefix.
 	profileServers func(ctx context.Context, prefix string, length time.Duration) error
+	// scrape, unless nil, reads the servers' own metrics.
+	scrape func() usage.Metrics
 
 	generator *traffic.Generator
 	ballast   []byte

@@ -592,6 +592,7 @@ type Epoch struct {
 	Minutes uint32                 `protobuf:"varint,2,opt,name=minutes,proto3" json:"minutes,omitempty"`
 	// The greatest request that it holds.
 	LastRequest   []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
+	Results       uint64 `protobuf:"varint,4,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +646,13 @@ func (x *Epoch) GetLastRequest() []byte {
 		return x.LastRequest
 	}
 	return nil
+}
+
+func (x *Epoch) GetResults() uint64 {
+	if x != nil {
+		return x.Results
+	}
+	return 0
 }
 
 type BaseState struct {
@@ -807,11 +815,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
-	"\x04done\x18\x05 \x01(\bR\x04done\"\\\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\"v\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
-	"\flast_request\x18\x03 \x01(\fR\vlastRequest\"\xa9\x02\n" +
+	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
+	"\aresults\x18\x04 \x01(\x04R\aresults\"\xa9\x02\n" +
 	"\tBaseState\x12\x10\n" +
 	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x12.\n" +
 	"\x05floor\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\x05floor\x12\x12\n" +

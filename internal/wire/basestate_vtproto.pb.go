@@ -235,6 +235,7 @@ func (m *Epoch) CloneVT() *Epoch {
 	r := new(Epoch)
 	r.Number = m.Number
 	r.Minutes = m.Minutes
+	r.Results = m.Results
 	if rhs := m.LastRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -575,6 +576,9 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 		return false
 	}
 	if string(this.LastRequest) != string(that.LastRequest) {
+		return false
+	}
+	if this.Results != that.Results {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1190,6 +1194,11 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Results != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Results))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.LastRequest) > 0 {
 		i -= len(m.LastRequest)
 		copy(dAtA[i:], m.LastRequest)
@@ -1526,6 +1535,9 @@ func (m *Epoch) SizeVT() (n int) {
 	l = len(m.LastRequest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Results != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Results))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2883,6 +2895,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				m.LastRequest = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+			}
+			m.Results = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Results |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4475,6 +4506,25 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastRequest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+			}
+			m.Results = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Results |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -135,10 +135,12 @@ type BaseReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the Table object that the shard has logged. It keeps the
 	// builds that are BUILDING, READY or RETIRING there, and no others.
-	TableVersion  uint64        `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
-	Rows          uint64        `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	LogBytes      uint64        `protobuf:"varint,3,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	Scans         []*ScanReport `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
+	TableVersion uint64        `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	Rows         uint64        `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	LogBytes     uint64        `protobuf:"varint,3,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	Scans        []*ScanReport `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
+	// How many results are kept by their request ids.
+	Results       uint64 `protobuf:"varint,5,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *BaseReport) GetScans() []*ScanReport {
 		return x.Scans
 	}
 	return nil
+}
+
+func (x *BaseReport) GetResults() uint64 {
+	if x != nil {
+		return x.Results
+	}
+	return 0
 }
 
 type ScanReport struct {
@@ -381,13 +390,14 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x0fsettled_version\x18\x05 \x01(\x04R\x0esettledVersion\x12/\n" +
 	"\x04base\x18\x06 \x01(\v2\x1b.ledgerline.wire.BaseReportR\x04base\x122\n" +
 	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12\x18\n" +
-	"\aremoved\x18\b \x03(\x04R\aremoved\"\x95\x01\n" +
+	"\aremoved\x18\b \x03(\x04R\aremoved\"\xaf\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1b\n" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
-	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\"J\n" +
+	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12\x18\n" +
+	"\aresults\x18\x05 \x01(\x04R\aresults\"J\n" +
 	"\n" +
 	"ScanReport\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +

@@ -60,6 +60,7 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.TableVersion = m.TableVersion
 	r.Rows = m.Rows
 	r.LogBytes = m.LogBytes
+	r.Results = m.Results
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
 		for k, v := range rhs {
@@ -227,6 +228,9 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 				return false
 			}
 		}
+	}
+	if this.Results != that.Results {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -481,6 +485,11 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Results != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Results))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Scans) > 0 {
 		for iNdEx := len(m.Scans) - 1; iNdEx >= 0; iNdEx-- {
@@ -755,6 +764,9 @@ func (m *BaseReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Results != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Results))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1302,6 +1314,25 @@ func (m *BaseReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+			}
+			m.Results = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Results |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2157,6 +2188,25 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+			}
+			m.Results = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Results |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

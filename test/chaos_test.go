@@ -44,7 +44,7 @@ func TestKeysAreLinearizableThroughKills(t *testing.T) {
 }
 
 func TestChaosKnowsEveryFailpoint(t *testing.T) {
-	call := regexp.MustCompile(`failpoint\.(?:Hit|Skip)\("([^"]+)"\)`)
+	call := regexp.MustCompile(`failpoint\.(?:Hit|Skip|SkipAt)\("([^"]+)"`)
 	var inCode []string
 	err := filepath.WalkDir("../internal", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".go" {

@@ -183,16 +183,16 @@ func (n *nemesis) addNode() (string, func()) {
 	return "a node will join after this round", func() { n.joining = true }
 }
 
-// fallOff has an index leader miss changes that the base shards then drop.
+// fallOff has one index shard miss changes that the base shards then drop.
 func (n *nemesis) fallOff() (string, func()) {
-	shard, nodes := n.shard(api.Shard_INDEX)
-	n.Arm("index-feed skip", nodes[0])
-	time.Sleep(time.Second)
-	others := slices.Delete(n.All(), nodes[0], nodes[0]+1)
-	n.Arm("change-log skip", others...)
-	time.Sleep(time.Second)
+	shard, _ := n.shard(api.Shard_INDEX)
+	deaf := fmt.Sprintf("index-feed@%d skip", shard)
+	for _, lines := range []string{deaf, deaf + "\nchange-log skip"} {
+		n.Arm(lines, n.All()...)
+		time.Sleep(time.Second)
+	}
 	n.Disarm(n.All()...)
-	return fmt.Sprintf("the index shards that %s leads, such as %d, fall off the change logs", name(nodes[0]), shard), func() {}
+	return fmt.Sprintf("index shard %d has fallen off the change logs, if it had changes to take", shard), func() {}
 }
 
 func (n *nemesis) failpoint() (string, func()) {

@@ -40,6 +40,9 @@ func Skip(name string) bool {
 	return false
 }
 
+// SkipAt is Skip for a step that may also be armed at one shard alone, as NAME@SHARD.
+func SkipAt(name string, shard uint32) bool { return Skip(name) || Skip(fmt.Sprint(name, "@", shard)) }
+
 func lookUp(name string) []string {
 	armed.Lock()
 	defer armed.Unlock()

@@ -209,7 +209,7 @@ func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
 		}
 	case feed.After > s.received:
 		s.inStep = false
-	case x.full() || failpoint.Skip("index-feed"):
+	case x.full() || failpoint.SkipAt("index-feed", x.id):
 		s.inStep, s.pausedUntil = false, x.term.Now()+urgentInterval
 	default:
 		x.noteMore(s, feed.More)

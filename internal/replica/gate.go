@@ -216,7 +216,7 @@ func (r *replica) gateAnswered(a *wire.GateAnswer) {
 	}
 	g.hearOf(a.Group)
 	g.promoted[a.From] = a.Promoted
-	if own := a.Pledge.GetState(); own != nil && g.answers[a.From] == nil {
+	if own := a.Pledge.GetState(); own != nil && g.answers[a.From].GetPledge() == nil && !g.ajar {
 		g.hearOf(own.Group)
 		g.promoted[r.id] = append(g.promoted[r.id], own.Promoted...)
 	}
@@ -234,7 +234,7 @@ func (r *replica) tryGate() {
 		if len(r.waitingFor()) > 0 || r.applied.Index < status.GetCommit() {
 			return
 		}
-		r.pledges.given = r.inheritedPledge()
+		r.pledges.given = r.inheritedPledges()
 		if a := r.standIn(); a != nil && g.answers[a.From] == nil {
 			g.answers[a.From] = a
 		}

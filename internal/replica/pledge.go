@@ -32,7 +32,8 @@ type pledge struct {
 }
 
 type pledges struct {
-	given *pledge
+	// It gives one at a time, but may inherit lapsed ones besides, and cannot tell which.
+	given []*pledge
 	// The last offer. It may come just before this replica misses the voter too.
 	offer *wire.PledgeStep
 
@@ -53,7 +54,7 @@ func (r *replica) unique() uint64 {
 }
 
 func (r *replica) ignores(id uint64) bool {
-	return r.pledges.given != nil && r.pledges.given.Absent == id
+	return slices.ContainsFunc(r.pledges.given, func(g *pledge) bool { return g.Absent == id })
 }
 
 // absent reports whether a replica is a voter whose node cannot be reached.
@@ -67,6 +68,7 @@ func (r *replica) absent(id uint64) bool {
 func (r *replica) reviewPledges() {
 	r.pledges.retryAt = r.set.Lane.Now() + gateAskInterval
 	if !r.gate.shut() {
+		r.pledges.given = slices.DeleteFunc(r.pledges.given, r.lapsed)
 		r.seekRelease()
 		r.takeOffer()
 		r.makeOffers()
@@ -89,39 +91,45 @@ func (r *replica) makeOffers() {
 }
 
 func (r *replica) takeOffer() {
-	p, offer := &r.pledges, r.pledges.offer
-	if offer == nil || r.gate != nil || !r.absent(offer.Pledge.GetAbsent()) || memberOf(r.applied.Group.Voters, offer.From) == nil {
+	p, offer, voters := &r.pledges, r.pledges.offer, r.applied.Group.Voters
+	if offer == nil || r.gate != nil || !r.absent(offer.Pledge.GetAbsent()) {
 		return
 	}
 	p.offer = nil
-	if g := p.given; g != nil && (g.release != 0 || g.witness != offer.From || g.Absent != offer.Pledge.Absent) {
+	// A learner reports no log, so its pledge would cover nothing.
+	if witness := memberOf(voters, offer.From); witness == nil || r.set.Peer(witness.Node).Down || memberOf(voters, r.id) == nil {
 		return
+	}
+	for _, g := range p.given {
+		if g.release != 0 || g.witness != offer.From || g.Absent != offer.Pledge.Absent {
+			return
+		}
 	}
 	r.flush() // The log must hold all that Raft does.
 	terms := &wire.Pledge{Absent: offer.Pledge.Absent, State: r.state()}
-	p.given = &pledge{Pledge: terms, witness: offer.From}
+	p.given = []*pledge{{Pledge: terms, witness: offer.From}}
 	// Otherwise a crash could take the entry, and leave a floor that nobody can reach.
 	r.set.AfterSync(func() {
 		r.sendStep(offer.From, &wire.PledgeStep{Kind: wire.PledgeStep_GIVE, Number: offer.Number, Pledge: terms})
 	})
 }
 
+// lapsed goes by the catalog, which drops a replica once its removal has committed.
+// This log may never show that, if the absent voter leads.
+func (r *replica) lapsed(g *pledge) bool {
+	plan, witness := r.set.View().Shard(r.shard), r.member(g.witness)
+	return plan != nil && plan.Version >= g.State.Group.PlacementVersion && !g.between(plan.Members) ||
+		witness != nil && r.gone(witness.Node)
+}
+
 func (r *replica) seekRelease() {
-	g, plan := r.pledges.given, r.set.View().Shard(r.shard)
-	if g == nil {
-		return
-	}
-	witness := r.member(g.witness)
-	// The catalog drops a replica once its removal has committed. This log may never show that, if the absent voter leads.
-	lapsed := plan != nil && plan.Version >= g.State.Group.PlacementVersion && !g.between(plan.Members)
-	switch absent := r.set.Peer(r.nodeOf(g.Absent)); {
-	case lapsed || witness != nil && r.gone(witness.Node):
-		r.pledges.given = nil
-	case g.release != 0 || absent.Heard && !absent.Down:
-		if g.release == 0 {
+	for _, g := range r.pledges.given {
+		if absent := r.set.Peer(r.nodeOf(g.Absent)); g.release == 0 && absent.Heard && !absent.Down {
 			g.release = r.unique()
 		}
-		r.sendStep(g.witness, &wire.PledgeStep{Kind: wire.PledgeStep_ASK_RELEASE, Number: g.release})
+		if g.release != 0 {
+			r.sendStep(g.witness, &wire.PledgeStep{Kind: wire.PledgeStep_ASK_RELEASE, Number: g.release})
+		}
 	}
 }
 
@@ -145,8 +153,8 @@ func (r *replica) receiveStep(from uint32, step *wire.PledgeStep) {
 		p.ticket = r.unique()
 		r.sendStep(step.From, &wire.PledgeStep{Kind: wire.PledgeStep_RELEASE, Number: step.Number})
 	case wire.PledgeStep_RELEASE:
-		if p.given != nil && p.given.release == step.Number {
-			p.given = nil
+		if at := slices.IndexFunc(p.given, func(g *pledge) bool { return g.release == step.Number }); at >= 0 {
+			p.given = slices.Delete(p.given, at, at+1)
 			r.reviewPledges()
 		}
 	}
@@ -159,39 +167,46 @@ func (r *replica) sendStep(to uint64, step *wire.PledgeStep) {
 	}
 }
 
-// inheritedPledge returns the pledge that the gate's answers show to be in force, or nil.
-func (r *replica) inheritedPledge() *pledge {
+// inheritedPledges returns the pledges that may be in force, by the gate's answers.
+func (r *replica) inheritedPledges() (inherited []*pledge) {
 	group := r.newestGroup()
 	for _, v := range group.Voters {
 		if terms := r.gate.answers[v.Replica].GetPledge(); terms != nil {
 			if p := (&pledge{Pledge: terms, witness: v.Replica}); p.between(group.Voters) {
-				return p
+				inherited = append(inherited, p)
 			}
+		}
+	}
+	return inherited
+}
+
+// standIn returns the answer that a pledge gives for an absent voter, or nil.
+func (r *replica) standIn() *wire.GateAnswer {
+	for _, p := range r.inheritedPledges() {
+		if !r.mayHaveLapsed(p) {
+			return &wire.GateAnswer{From: p.Absent, Term: p.State.Term, LastTerm: p.State.LastTerm, LastIndex: p.State.LastIndex}
 		}
 	}
 	return nil
 }
 
-// standIn returns the answer that a pledge gives for an absent voter, or nil.
 // A pledge lapses when its witness is removed, and the witness need not know of
 // that. But then another voter has the entry, and says so in its answer.
-func (r *replica) standIn() *wire.GateAnswer {
-	p := r.inheritedPledge()
-	if p == nil || memberOf(r.gateVoters(), p.witness) == nil {
-		return nil
-	}
+func (r *replica) mayHaveLapsed(p *pledge) bool {
 	for _, a := range r.gate.answers {
-		if slices.Contains(a.Removed, p.witness) || slices.Contains(p.State.Removed, p.witness) {
-			return nil
+		if slices.Contains(a.Removed, p.witness) {
+			return true
 		}
 	}
-	return &wire.GateAnswer{From: p.Absent, Term: p.State.Term, LastTerm: p.State.LastTerm, LastIndex: p.State.LastIndex}
+	return slices.Contains(p.State.Removed, p.witness) || memberOf(r.gateVoters(), p.witness) == nil
 }
 
-// awaitedWitness returns the node that is down with the release that this replica has asked for, or 0.
+// awaitedWitness returns the node that is down with a release that this replica has asked for, or 0.
 func (r *replica) awaitedWitness() uint32 {
-	if g := r.pledges.given; g != nil && g.release != 0 && r.set.Peer(r.nodeOf(g.witness)).Down {
-		return r.nodeOf(g.witness)
+	for _, g := range r.pledges.given {
+		if node := r.nodeOf(g.witness); g.release != 0 && r.set.Peer(node).Down {
+			return node
+		}
 	}
 	return 0
 }

@@ -288,6 +288,9 @@ func (r *replica) deliver(messages []*raftpb.Message) {
 
 func (r *replica) apply(m *raftpb.Message) {
 	for _, e := range m.Entries {
+		if r.set.Applying != nil {
+			r.set.Applying(r.shard, e)
+		}
 		if e.GetTerm() != r.applied.Term {
 			r.machine.Begin(e.GetTerm())
 		}

@@ -21,6 +21,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/lane"
@@ -49,6 +51,8 @@ type Site struct {
 	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
+	// Applying, if set, sees each entry before it is applied.
+	Applying func(shard uint32, e *raftpb.Entry)
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
 }

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/lane"
 	"github.com/ledgerline/ledgerline/internal/liveness"
@@ -67,6 +69,8 @@ type Config struct {
 	Offload func(work func())
 	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks.
 	SnapshotChunkBytes int
+	// Applying, if set, sees each entry before it is applied.
+	Applying func(shard uint32, e *raftpb.Entry)
 	// CourierAbove may be lowered, to have a cluster of few nodes use couriers.
 	CourierAbove int
 }

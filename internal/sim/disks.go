@@ -8,18 +8,15 @@ import (
 // The faults that lose a disk's contents. A schedule has at most one, and it
 // befalls the world's suspect.
 
-// oldDisk copies the disk, and later starts the node from the copy. Often it
-// sets the trap that the restart gate is there for: one node misses what the
-// suspect then forgets, and another, which has it, is away when those two meet.
+// oldDisk copies the disk at any instant, and later starts the node from the copy.
+// Often it sets the trap that the restart gate is there for: one node misses what
+// the suspect then forgets, and another, which has it, is away when those two meet.
 func (w *world) oldDisk() {
-	m := w.suspect
+	m, others := w.suspect, w.othersThan(w.suspect)
 	if w.chance(30) {
 		m.keepDown(w.upTo(time.Second), false)
 	}
-	w.note("the disk of %s is copied", m)
-	old, age := m.image(), 300*time.Millisecond+w.upTo(3*time.Second)
-	others := slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool { return other == m })
-	w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	old, age := m.copyDisk(), oneOf(w.schedule, 0, 300*time.Millisecond, 300*time.Millisecond)+w.upTo(3*time.Second)
 	trap := w.chance(70)
 	if trap {
 		head := oneOf(w.schedule, 0, between(w.schedule, 0, age/2))
@@ -29,19 +26,71 @@ func (w *world) oldDisk() {
 		if trap {
 			others[1].takeAway(time.Second + w.upTo(longest))
 		}
-		m.keepDown(w.upTo(time.Second), w.chance(50))
-		w.note("the disk of %s is replaced by its copy", m)
-		m.disk = old
-		w.stats.OldDisks++
+		m.setBack(old)
 	})
 }
 
+// takeTurns has two machines be away in turn, so that pledges are given, inherited
+// and released. The suspect may restart at each change, and at the last its disk goes back.
+func (w *world) takeTurns() {
+	m, others := w.suspect, w.othersThan(w.suspect)
+	var at time.Duration
+	turns := between(w.schedule, 2, 4)
+	if w.chance(50) {
+		w.addEchoes()
+	}
+	for turn := range turns {
+		d := between(w.schedule, 700*time.Millisecond, 2500*time.Millisecond)
+		w.inject(at, func() { others[turn%2].takeAway(d) })
+		if w.chance(30) {
+			w.inject(at+d-w.upTo(d), func() { m.keepDown(w.upTo(time.Second/2), w.chance(50)) })
+		}
+		at += d + oneOf[time.Duration](w.schedule, -1, 0, 1)*w.upTo(time.Second/2)
+	}
+	copiedAt := between(w.schedule, 0, at)
+	w.inject(copiedAt, func() {
+		old := m.copyDisk()
+		w.inject(at-copiedAt, func() {
+			others[turns%2].takeAway(time.Second + w.upTo(longest))
+			m.setBack(old)
+		})
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+at+2*time.Second)
+}
+
+func (w *world) othersThan(m *machine) []*machine {
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool { return other == m })
+	w.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}
+
+func (m *machine) copyDisk() *disk {
+	m.note("the disk of %s is copied", m)
+	return m.image()
+}
+
+func (m *machine) setBack(old *disk) {
+	m.keepDown(m.upTo(time.Second), m.chance(50))
+	m.note("the disk of %s is replaced by its copy", m)
+	m.disk = old
+	m.stats.OldDisks++
+}
+
+// takeAway parts a machine from the suspect, and mostly from the rest as well.
 func (m *machine) takeAway(d time.Duration) {
-	switch m.rand.IntN(5) {
+	all := func(from, to *machine) bool { return from == m || to == m }
+	toSuspect := func(from, to *machine) bool { return all(from, to) && (from == m.suspect || to == m.suspect) }
+	switch m.rand.IntN(8) {
 	case 0, 1:
 		m.freeze(d)
-	case 2:
-		m.cut(m.String()+" is cut off", d, func(from, to *machine) bool { return from == m || to == m })
+	case 2, 3:
+		m.cut(m.String()+" is cut off", d, all)
+	case 4:
+		m.cut(m.String()+" is cut off from "+m.suspect.String(), d, toSuspect)
+	case 5:
+		m.cut(m.String()+" is cut off from "+m.suspect.String(), d, toSuspect)
+		head := m.upTo(d)
+		m.inject(head, func() { m.cut(m.String()+" is cut off from the rest too", d-head, all) })
 	default:
 		m.keepDown(d, m.chance(50))
 	}

@@ -17,7 +17,7 @@ func (w *world) planFaults(within time.Duration) {
 	clockFault := oneOf(w.schedule, w.jumpClock, w.suspendOne)
 	all := []func(){
 		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
-		w.stallLinks, w.addNoise, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
+		w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
 	}
 	kinds := make([]func(), between(w.schedule, 1, 8))
 	for i := range kinds {
@@ -40,7 +40,7 @@ func (w *world) planFaults(within time.Duration) {
 		w.inject(at, oneOf(w.schedule, w.drainOne, w.addMachine))
 		at += between(w.schedule, 0, time.Second)
 	}
-	w.inject(at, oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.emptyDisk, w.loseMachine, w.loseMachine))
+	w.inject(at, oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.emptyDisk, w.loseMachine, w.loseMachine))
 }
 
 func (w *world) inject(after time.Duration, fault func()) {
@@ -162,8 +162,32 @@ func linksWhere[T any](w *world, chosen func(from, to *machine) bool, part func(
 	return parts
 }
 
+// cut loses frames. Mostly that is silent, but a firewall may reset connections instead.
 func (w *world) cut(what string, d time.Duration, chosen func(from, to *machine) bool) {
+	if w.chance(25) {
+		what += ", with resets"
+		w.reset(chosen)
+	}
 	w.raise(what, d, linksWhere(w, chosen, func(l *link) *int { return &l.cut })...)
+}
+
+func (w *world) resetLinks() {
+	name, chosen := w.around(w.victim())
+	w.note("%s are reset", name)
+	w.reset(chosen)
+}
+
+// reset breaks connections: what is on its way is lost, and both ends are told.
+func (w *world) reset(chosen func(from, to *machine) bool) {
+	for _, from := range w.processes() {
+		for _, to := range w.processes() {
+			if from != to && chosen(from.machine, to.machine) {
+				from.machine.links[to.machine.number].resets++
+				from.later(w.latency(), func() { from.host.Disconnected(to.node) })
+				to.later(w.latency(), func() { to.host.Disconnected(from.node) })
+			}
+		}
+	}
 }
 
 // around chooses the links from a machine, those to it, or both.
@@ -207,6 +231,10 @@ func (w *world) stallLinks() {
 func (w *world) addNoise() {
 	all := func(_, _ *machine) bool { return true }
 	w.raise("frames are lost and repeated", w.upTo(longest), linksWhere(w, all, func(l *link) *int { return &l.noisy })...)
+}
+
+func (w *world) addEchoes() {
+	w.raise("the gate's messages come late, or again", 2*longest, &w.echoes)
 }
 
 func (w *world) slowLinks() {

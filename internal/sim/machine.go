@@ -118,6 +118,7 @@ func (m *machine) start(run uint64) {
 		Cold:               func() bool { return run%4 == 0 },
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,
+		Applying:           p.applying,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
 		CourierAbove:       m.courierAbove,
 		Seed:               m.rand.Uint64() | 1,

@@ -3,7 +3,10 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // link carries frames one way between two machines. As the real transport
@@ -11,6 +14,10 @@ import (
 type link struct {
 	// Faults overlap, so each counts how many hold.
 	cut, noisy, slow int
+	// A frame is lost if this rises while it is on its way.
+	resets int
+	// unansweredSince is 0 while frames get through and back.
+	unansweredSince time.Duration
 	// busyUntil is when the last frame arrives. A stall pushes it out.
 	busyUntil time.Duration
 }
@@ -41,6 +48,7 @@ func (p *process) Send(node uint32, frame []byte) {
 		return // It has joined, but does not know yet.
 	}
 	l := &p.machine.links[to.number]
+	p.awaitAnswer(l, to, node)
 	switch q := to.process; {
 	case l.cut > 0, l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
@@ -48,10 +56,26 @@ func (p *process) Send(node uint32, frame []byte) {
 	case q == nil:
 		p.later(p.latency(), func() { p.host.Disconnected(node) })
 	default:
+		if p.echoes > 0 {
+			frame = p.echo(to, frame)
+		}
 		p.deliver(l, q, frame)
 		if l.noisy > 0 && p.chance(20) {
 			p.deliver(l, q, frame)
 		}
+	}
+}
+
+func (p *process) awaitAnswer(l *link, to *machine, node uint32) {
+	frozen := to.process != nil && to.process.thawAt > p.now
+	switch {
+	case l.cut == 0 && to.links[p.machine.number].cut == 0 && !to.dark && !frozen:
+		l.unansweredSince = 0
+	case l.unansweredSince == 0:
+		l.unansweredSince = p.now
+	case p.now-l.unansweredSince > p.giveUpAfter:
+		l.unansweredSince = p.now
+		p.later(0, func() { p.host.Disconnected(node) })
 	}
 }
 
@@ -61,11 +85,39 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 		delay += p.upTo(300 * time.Millisecond)
 	}
 	l.busyUntil = max(l.busyUntil, p.now+delay)
-	frame = p.withoutSilenced(bytes.Clone(frame))
+	frame, resets := p.withoutSilenced(bytes.Clone(frame)), l.resets
 	to.later(l.busyUntil-p.now, func() {
-		to.tellFrame(p.node, frame)
-		if err := to.host.Receive(p.node, frame); err != nil {
-			panic(err)
+		if l.resets == resets {
+			to.receive(p.node, frame)
 		}
 	})
+}
+
+// echo delivers some of a frame's messages about the gate and pledges much later,
+// to whichever run is there by then, and returns what is to be delivered now.
+// That is worse than the real transport does, but those rules claim to need no order.
+func (p *process) echo(to *machine, data []byte) []byte {
+	var frame wire.Frame
+	wire.MustDecode(&frame, data)
+	node := to.disk.node
+	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
+		if e.GetGateQuery() == nil && e.GetGateAnswer() == nil && e.GetPledgeStep() == nil || p.chance(50) {
+			return false
+		}
+		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}})
+		p.after(between(p.schedule, 0, longest), func() {
+			if q := p.processOf(node); q != nil && !p.healed {
+				q.do(func() { q.receive(p.node, late) })
+			}
+		})
+		return p.chance(30)
+	})
+	return wire.Encode(&frame)
+}
+
+func (p *process) receive(from uint32, frame []byte) {
+	p.tellFrame(from, frame)
+	if err := p.host.Receive(from, frame); err != nil {
+		panic(err)
+	}
 }

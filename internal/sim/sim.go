@@ -84,6 +84,9 @@ type world struct {
 
 	undos  []func()
 	healed bool
+	// A fault of many steps holds off the healing until then.
+	faultsUntil time.Duration
+	echoes      int // counts the faults that reorder the gate's messages
 	// A calm schedule has no fault but that one shard is silenced.
 	calm     bool
 	silenced uint32
@@ -98,6 +101,8 @@ type world struct {
 type settings struct {
 	networkDelay, diskDelay time.Duration
 	awayAfter               time.Duration
+	// A link that gets no answer for this long is given up, and its peer may be pledged against.
+	giveUpAfter time.Duration
 	// With a short Raft log, a replica that falls behind needs a snapshot.
 	retainBytes int64
 	// With a short change log, an index that falls behind is rebuilt.
@@ -120,6 +125,7 @@ func Run(seed uint64, story Story) (result Result) {
 		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
 		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
+		giveUpAfter:        oneOf[time.Duration](s, 200, 500, 4000) * time.Millisecond,
 		retainBytes:        oneOf[int64](s, 24<<10, 64<<10, 1<<20),
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
 		snapshotChunkBytes: oneOf(s, 256, 4<<10),
@@ -156,6 +162,7 @@ func (w *world) play(outage bool) {
 		load.start(length)
 		w.planFaults(length)
 		w.sleep(length)
+		w.sleep(max(0, w.faultsUntil-w.now))
 	}
 	if w.err != nil {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/base"
@@ -20,6 +21,8 @@ import (
 type truth struct {
 	// digests holds, for each command, a digest of the log up to it.
 	digests []uint64
+	// entries holds a digest of each entry applied, by index. Not every entry has commands.
+	entries map[uint64]uint64
 	leaders map[uint64]*process // by term
 	term    uint64              // the latest that had a leader
 	pushed  uint64              // the highest LSN that any leader has pushed
@@ -38,7 +41,7 @@ type watched struct {
 
 func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	if p.truths[id] == nil {
-		p.truths[id] = &truth{leaders: map[uint64]*process{}}
+		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[uint64]*process{}}
 	}
 	w := &watched{process: p, id: id, truth: p.truths[id]}
 	if state != nil {
@@ -54,6 +57,14 @@ func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []b
 		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxShare: p.maxShare})
 	}
 	return w
+}
+
+func (p *process) applying(id uint32, e *raftpb.Entry) {
+	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
+	if first, ok := entries[e.GetIndex()]; ok && first != digest {
+		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
+	}
+	entries[e.GetIndex()] = digest
 }
 
 func (w *watched) State() []byte {

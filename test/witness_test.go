@@ -3,40 +3,136 @@ package test
 import (
 	"errors"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/chaos"
 	"github.com/ledgerline/ledgerline/internal/chaos/workload"
 	"github.com/ledgerline/ledgerline/internal/local/localtest"
 )
 
+// In these scenes one node's disk goes back to a copy. It then meets only a
+// witness, which was cut off while that node could reach the third.
+const witness, forgetful, third = 0, 1, 2
+
+// longEnough is many times what a cluster needs to answer, if it is going to.
+const longEnough = 5 * time.Second
+
+// awaitPledges allows for links to be given up. Nothing outside a node shows a pledge.
+func awaitPledges() { time.Sleep(8 * time.Second) }
+
 // The last that the witness heard of a node is just what its copied disk holds.
-// It cannot know that the node has run since, and has committed with the third.
+// It cannot know that the node has gone on since, and has committed with the third.
 func TestAWitnessThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
-	const witness, old, knows = 0, 1, 2
+	for name, restarts := range map[string]bool{"in the same run": false, "in a later run": true} {
+		t.Run(name, func(t *testing.T) {
+			onThreeNodes(t, func(s *stage) {
+				s.lab.Cluster.Freeze(forgetful)
+				lift := s.cutOffWitness()
+				time.Sleep(50 * time.Millisecond) // A system call that is under way outlasts the signal.
+				restore := s.copyDisk()
+				s.lab.Cluster.Thaw(forgetful)
+				if restarts {
+					awaitPledges()
+					s.lab.Cluster.Terminate(forgetful)
+					s.lab.Revive(forgetful)
+				}
+				write := s.expect(s.settle(s.put(s.lab.Accounts, fields{"id": s.id()})), "")
+
+				restore()
+				lift()
+				s.Timeout = longEnough
+				if read := s.Get(s.lab.Accounts, write.Fields.Pick("id")); read.Answered() {
+					t.Errorf("a read without the only node that has the write got %q", read.Failure)
+				}
+			})
+		})
+	}
+}
+
+// The witness holds a pledge, and is cut off before it can release it. The pledge
+// will let the old disk in, so nothing may be committed with the third meanwhile,
+// not even by a later run than the one that gave it.
+func TestAPledgeBindsLaterRunsUntilItIsReleased(t *testing.T) {
+	onThreeNodes(t, func(s *stage) {
+		s.lab.Cluster.Freeze(third)
+		awaitPledges()
+		s.lab.Kill(forgetful)
+		restore := s.copyDisk()
+		s.lab.Revive(forgetful)
+		s.putMany(s.mustSettle)
+
+		lift := s.cutOffWitness()
+		s.lab.Cluster.Thaw(third)
+		s.Timeout = longEnough
+		tried := s.putMany(func(req *api.WriteRequest) {
+			if write := s.Write(req); write.Answered() {
+				t.Errorf("a write got %q behind the witness's back", write.Failure)
+			}
+		})
+
+		restore()
+		lift()
+		for _, key := range tried { // The checker judges what is found.
+			s.await(func() error {
+				if read := s.Get(s.lab.Accounts, key); !read.Answered() {
+					return errors.New(read.Message)
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func onThreeNodes(t *testing.T, scene func(*stage)) {
+	t.Parallel()
 	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 6}, Nodes: 3, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output()}
 	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
-		s := &stage{T: t, lab: lab, Witness: lab.Witness("a")}
-		dir, copied := lab.Cluster.Nodes()[old].Dir, t.TempDir()
-		lab.Cluster.Terminate(old)
-		lift := lab.Network.Apply(func(from, to int) (bool, time.Duration) { return from == witness || to == witness, 0 })
-		err := os.CopyFS(copied, os.DirFS(dir))
-		lab.Revive(old)
-		write := s.settle(s.put(lab.Accounts, fields{"id": s.id()}))
-
-		lab.Kill(old, knows)
-		err = errors.Join(err, os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(copied)))
-		lab.Revive(old)
-		lab.Network.Reset(witness)
-		lift()
-		s.Timeout = 5 * time.Second
-		if read := s.Get(lab.Accounts, write.Fields.Pick("id")); write.Failure != "" || read.Answered() {
-			t.Errorf("the write got %q, and a read without the only node that has it got %q", write.Failure, read.Failure)
-		}
-		return err
+		scene(&stage{T: t, lab: lab, Witness: lab.Witness("a")})
+		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// cutOffWitness also loses what was sent during the cut.
+func (s *stage) cutOffWitness() (lift func()) {
+	undo := s.lab.Network.Apply(func(from, to int) (bool, time.Duration) { return from == witness || to == witness, 0 })
+	return func() {
+		s.lab.Network.Reset(witness)
+		undo()
+	}
+}
+
+// copyDisk needs the forgetful node stopped or frozen. Restore leaves the third down.
+func (s *stage) copyDisk() (restore func()) {
+	dir, copied := s.lab.Cluster.Nodes()[forgetful].Dir, s.TempDir()
+	s.must(os.CopyFS(copied, os.DirFS(dir)))
+	return func() {
+		s.lab.Kill(forgetful, third)
+		s.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(copied))))
+		s.lab.Revive(forgetful)
+	}
+}
+
+// putMany sends, all at once, enough new accounts to reach every shard.
+func (s *stage) putMany(send func(*api.WriteRequest)) (keys []fields) {
+	var wg sync.WaitGroup
+	for range 24 {
+		id := s.id()
+		req := s.put(s.lab.Accounts, fields{"id": id})
+		keys = append(keys, fields{"id": id})
+		wg.Go(func() { send(req) })
+	}
+	wg.Wait()
+	return keys
+}
+
+func (s *stage) mustSettle(req *api.WriteRequest) {
+	if write := s.settle(req); write.Failure != "" {
+		s.Errorf("with two nodes up a write got %q: %s", write.Failure, write.Message)
 	}
 }

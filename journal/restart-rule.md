@@ -23,8 +23,6 @@ The rule itself is in `docs/design.md`, section 2, and in `internal/replica/gate
 2. *Two leaders.* D has been promoted and knows it; B and C have the entry but do not know that it is committed. A votes for D,
    forgets, asks only B and C, and votes for C in the same term. Now the voters asked include those in unapplied entries.
    The model's voters are fixed, so this one is argued only.
-3. *A witness could beat an objection.* A peer that was cut off vouches for a copy from the moment of the cut, a moment before a
-   better informed peer objects. Now a vouch waits for objections.
 
 **What holds,** with three voters, one disk that goes back to any earlier state, and further restarts of any node:
 
@@ -32,10 +30,11 @@ The rule itself is in `docs/design.md`, section 2, and in `internal/replica/gate
 |---|---|
 | 2 terms, 2 further restarts (so all three nodes may be at the gate together) | 6.6 million |
 | 3 terms, 1 further restart | 18 million |
-| with witnesses: 2 terms, 1 further restart | 36 million |
+| with pledges: 2 terms, 2 further restarts | 19 million |
+| with pledges: 3 terms, no further restart | 19 million |
 
-No acknowledged entry is lost, no term has two leaders, and (checked without witnesses) from every state somebody can win an
-election once all are back. Each of 15 rules, taken out alone, breaks one of these. The least obvious: a reported entry that was
+No acknowledged entry is lost, no term has two leaders, and from every state somebody can win an
+election once all are back. Each of 24 rules, 12 of them for pledges, taken out alone, breaks one of these. The least obvious: a reported entry that was
 not yet synced can vanish, so a replica that asks only once may wait for ever for a log that nobody has.
 
 ## With a voter away

@@ -8,11 +8,13 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 - *The real host, not a model of Raft under the real machines.* It costs about 90 ms of one core for each schedule of some twelve
   simulated seconds, spread evenly over the product's own code. Nine of the first thirteen bugs were in replication, below the machines.
 - *Each schedule draws a few kinds of fault, and its own sizes and delays.* Durations are drawn evenly over eight powers of two.
-- *Replicas are compared as they apply,* besides the check of the clients' history. A lost command shows at the next election, even
+- *Replicas are compared as they apply,* entry by entry, besides the check of the clients' history. A lost command shows at the next election, even
   if no client would have read it.
 - *A cluster that does not settle is a failure.* That check found more bugs than all the promises together.
-- *One disk is lost in a schedule at most,* and an old one is not put back while a running peer has heard nothing later than the
-  copy. That is a little more than the window which the design admits to: a stale witness overruled by a better one is left to the model.
+- *One disk is lost in a schedule at most.* An old copy may be from any instant, and meets cuts of one link, staggered cuts and resets. While
+  the gate relied on witnesses, the simulation steered around the window that they left, and so missed two losses that real processes found.
+- *Two machines take turns at being away,* since a pledge matters only if it is given, outlived and then leaned on. The gate's and the pledges'
+  messages may also come seconds late, twice, or to a later run, which is worse than the transport does.
 
 **Planted bugs** (`./test.sh planted`) measure the schedules, and changed them four times.
 

@@ -70,8 +70,10 @@ func (x *indexer) oldest() *currency {
 }
 
 // wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
+// Nor does a shard whose log stands still want one: it could log no mark, and would hold writes up anew.
 func (x *indexer) wantsLease(s *source) bool {
-	return !x.unique() && !x.index.Definition.CheckOnRead && x.term.Now()-max(s.current.at, x.startedAt) < wire.LeaseTime
+	moving := min(max(s.current.at, x.startedAt), x.movedAt)
+	return !x.unique() && !x.index.Definition.CheckOnRead && x.term.Now()-moving < wire.LeaseTime
 }
 
 // trust returns a test for the entries that are known to match now, unchecked.

@@ -201,3 +201,17 @@ func TestADroppedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
 	s.closeOrder("bob").succeedsAtOnce()
 	orders.list().shows()
 }
+
+func TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.Hold(commits(orders.shard()))
+	s.open("ann", 1).succeedsAtOnce()
+	s.closeOrder("ann").succeeds()
+	s.Run(2 * time.Second)
+	for range 100 {
+		s.open("ann", 1).succeedsAtOnce()
+		s.closeOrder("ann").succeedsAtOnce()
+		s.Run(200 * time.Millisecond)
+	}
+}

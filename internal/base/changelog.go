@@ -3,6 +3,7 @@ package base
 import (
 	"encoding/binary"
 
+	"github.com/ledgerline/ledgerline/internal/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -53,6 +54,8 @@ func (m *machine) feed(b *build, to uint32, after uint64) *wire.Feed {
 	}
 	if from < m.state.Trimmed {
 		return &wire.Feed{After: after, Through: m.state.Trimmed, Trimmed: true}
+	} else if failpoint.SkipAt("change-log", to) {
+		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
 	}
 	read := 0
 	collect := func(stored []byte) {

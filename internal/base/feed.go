@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/failpoint"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -178,9 +177,6 @@ func (l *leader) scheduleTrim() {
 // is over its bound even so, the shards that hold it back lose their coverage.
 func (l *leader) trimLog(now time.Duration) {
 	size, limit := l.logBytes(), uint64(l.options.MaxLogBytes)
-	if failpoint.Skip("change-log") {
-		limit = 0
-	}
 	if l.trimming || size == 0 || now < l.trimAt && size <= limit {
 		return
 	}

@@ -183,12 +183,11 @@ func (n *nemesis) addNode() (string, func()) {
 	return "a node will join after this round", func() { n.joining = true }
 }
 
-// fallOff has one index shard miss changes that the base shards then drop.
+// fallOff has one index shard miss changes that the base shards then say they have dropped.
 func (n *nemesis) fallOff() (string, func()) {
 	shard, _ := n.shard(api.Shard_INDEX)
-	deaf := fmt.Sprintf("index-feed@%d skip", shard)
-	for _, lines := range []string{deaf, deaf + "\nchange-log skip"} {
-		n.Arm(lines, n.All()...)
+	for _, step := range []string{"index-feed", "change-log"} {
+		n.Arm(fmt.Sprintf("%s@%d skip", step, shard), n.All()...)
 		time.Sleep(time.Second)
 	}
 	n.Disarm(n.All()...)

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// Spreading is for good, and multiplies the cost of the value's queries. So it
-	// waits for a rate that nearly fills a fast lane, or for a lasting backlog.
+	// Spreading is for good, and multiplies the cost of the value's queries. So a shard
+	// must be hot for some windows in a row, or behind for two, or both at once.
+	// It is hot at a rate that nearly fills a fast lane, and behind at a backlog that refuses writes.
 	defaultHotRate = 32000
+	hotWindows     = 6
 	hotBacklog     = 250 * time.Millisecond
 	// Relays add a hop to each query, so they too wait until a fast lane is about half full.
 	defaultHotReads = 20000
@@ -32,12 +34,13 @@ type heat struct {
 	changes     int
 
 	since time.Duration
-	// As of `since`: the sum of the sources' LSNs, whether the shard was current
-	// and whether it had a backlog, and how many relays each much-read value needs.
-	lsns            uint64
-	current, behind bool
-	relays          map[string]uint32
-	coolAt          time.Duration
+	// As of `since`: the sum of the sources' LSNs, whether the shard was current, for how
+	// many windows it had been hot and behind, and how many relays each much-read value needs.
+	lsns        uint64
+	current     bool
+	hot, behind int
+	relays      map[string]uint32
+	coolAt      time.Duration
 }
 
 // tally finds the commonest values in a few counters (Misra and Gries). A count
@@ -86,13 +89,19 @@ func (l *leader) judgeHeat() {
 	if length < heatWindow || l.unique() {
 		return
 	}
-	next := heat{since: now, current: l.indexer.lag() < lag(healthyLag), behind: l.indexer.backlog > hotBacklog, coolAt: h.coolAt}
+	next := heat{since: now, current: l.indexer.lag() < lag(healthyLag), coolAt: h.coolAt}
+	if float64(h.changes) >= float64(l.options.HotRate)*length.Seconds() {
+		next.hot = h.hot + 1
+	}
+	if l.indexer.backlog > hotBacklog {
+		next.behind = h.behind + 1
+	}
 	for _, s := range l.indexer.feeds {
 		next.lsns += s.received
 	}
 	// A shard that is catching up sees old writes at any speed, so it judges nothing.
 	if h.lsns > 0 && h.current && length < 2*heatWindow && now >= h.coolAt && !l.index.Definition.NoSpreading {
-		if l.spreadHotValues(length, next.lsns-h.lsns, h.behind && next.behind) {
+		if l.spreadHotValues(length, &next) {
 			next.coolAt = now + heatCooldown
 		}
 	}
@@ -101,15 +110,15 @@ func (l *leader) judgeHeat() {
 }
 
 // spreadHotValues looks for values to blame, if the shard is strained. It reports whether it found any.
-func (l *leader) spreadHotValues(window time.Duration, tableWrites uint64, behind bool) (found bool) {
+func (l *leader) spreadHotValues(window time.Duration, next *heat) (found bool) {
 	hot := float64(l.options.HotRate) * window.Seconds()
 	for _, c := range l.heat.puts {
 		// How many shards of average load the value would fill, if every write of the
 		// table reached the index. Each new entry will be deleted again, hence the 2.
 		changes := 2 * float64(c.count)
-		shards := changes / float64(tableWrites) * float64(len(l.index.Ranges))
+		shards := changes / float64(next.lsns-l.heat.lsns) * float64(len(l.index.Ranges))
 		// When all shards are behind, only a value that stands out gains by being spread.
-		strained := float64(l.heat.changes) >= hot || behind && shards >= 2
+		strained := next.hot >= hotWindows || next.hot > 0 && next.behind > 0 || next.behind >= 2 && shards >= 2
 		if strained && 2*changes >= float64(l.heat.changes) && l.isFirstBucket(c.value) {
 			// Wide enough that no bucket is near hot, nor above the average.
 			width := float64(l.width(c.value)) * max(4*changes/hot, 1.5*shards)

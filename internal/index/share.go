@@ -32,34 +32,38 @@ type sharing map[string][]*shard.Request
 func (s sharing) share(env shard.Env, req *shard.Request, q *api.QueryRequest, gap time.Duration, serve func(joint *shard.Request, n int)) {
 	key := string(wire.Encode(q))
 	waiting, inGap := s[key]
-	if s[key] = append(waiting, req); inGap {
-		return
+	if s[key] = append(waiting, req); !inGap {
+		s.begin(env, key, min(gap, maxGap), serve)
 	}
-	var begin func()
-	begin = func() {
-		all := s[key]
-		if len(all) == 0 {
-			delete(s, key)
-			return
-		}
-		s[key] = nil
-		env.After(min(gap, maxGap), begin)
-		serve(join(all), len(all))
-	}
-	begin()
 }
 
-// join makes a request whose answer goes to all, and that lasts as long as any of them.
-func join(all []*shard.Request) *shard.Request {
+// begin serves those who wait, and calls itself again once the gap has ended.
+func (s sharing) begin(env shard.Env, key string, gap time.Duration, serve func(*shard.Request, int)) {
+	all, ended := s[key], false
+	if len(all) == 0 {
+		delete(s, key)
+		return
+	}
+	s[key] = nil
+	endGap := func() {
+		if !ended {
+			ended = true
+			s.begin(env, key, gap, serve)
+		}
+	}
+	env.After(gap, endGap)
 	joint := shard.NewRequest(all[0].Request, shard.Address{}, 0, func(reply *wire.Reply) {
 		for _, req := range all {
 			req.Reply(reply)
+		}
+		if len(all) == 1 && len(s[key]) == 0 {
+			endGap() // Nobody else is asking, so a caller who asks again need not wait.
 		}
 	})
 	for _, req := range all {
 		joint.Deadline = max(joint.Deadline, req.Deadline)
 	}
-	return joint
+	serve(joint, len(all))
 }
 
 // relayable reports whether a query is for another shard's value, and may be passed on.

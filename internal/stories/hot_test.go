@@ -82,10 +82,14 @@ func TestOnlyAHotValueIsSpread(t *testing.T) {
 	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
 	orders := s.ready(fourShards())
 	spreads := orders.spreads
-	s.flood(100, 2*time.Second, func() {})
+	s.flood(100, 4*time.Second, func() {})
 	s.expect(len(spreads()) == 0, "a warm value was spread")
 
 	s.flood(300, 2*time.Second, func() {})
+	s.Run(time.Second)
+	s.expect(len(spreads()) == 0, "a burst that the shard took in its stride was spread")
+
+	s.flood(300, 4*time.Second, func() {})
 	s.expect(len(spreads()) == 1 && spreads()[0].Width == 4, "the spreads are %v", spreads())
 	s.expect(slices.Min(orders.entries()) > 0, "the buckets have %v", orders.entries())
 }
@@ -169,6 +173,15 @@ func TestIdenticalQueriesOfASpreadValueShareTheirReads(t *testing.T) {
 	for _, page := range pages {
 		page.shows(ids...)
 	}
+}
+
+func TestALoneCallerDoesNotWaitForOthersToShareWith(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	began := s.Now()
+	for range 10 {
+		orders.list().succeeds()
+	}
+	s.expect(s.Now()-began < time.Millisecond, "ten pages took %v", s.Now()-began)
 }
 
 func TestAQueryDoesNotShareAPageThatWasBegunBeforeItCame(t *testing.T) {

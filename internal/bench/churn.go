@@ -12,6 +12,8 @@ import (
 const (
 	quarters     = 4
 	keptInterval = 5 * time.Second
+	// At 5,000 writes a second a merchant is busy, but not hot.
+	pileGap = 200 * time.Microsecond
 )
 
 // keptMetrics should level off: request ids after fifteen minutes, and the others sooner.
@@ -46,22 +48,30 @@ func (r *Runner) Churn(ctx context.Context, closed int64) (*report.Result, error
 		return result, nil
 	}
 
-	// The quietest merchant has no history to step over yet.
-	merchant := r.Size.Merchants
+	// The quietest merchants have no history to step over yet. A burst may also get its merchant spread.
+	result.Note("closed_orders_ahead", float64(closed))
+	if err := r.pile(ctx, result, "", r.Size.Merchants, closed, pileGap); err != nil || r.Size.Merchants == 1 {
+		return result, err
+	}
+	return result, r.pile(ctx, result, "burst_", r.Size.Merchants-1, closed, 0)
+}
+
+// pile times a merchant's page before and after closed orders are put ahead of it.
+func (r *Runner) pile(ctx context.Context, result *report.Result, name string, merchant, closed int64, gap time.Duration) error {
 	var waits [2]report.Waits
 	for i, orders := range []int64{2 * quillmart.PageRows, closed} {
-		if err := r.generator.Pile(ctx, merchant, orders, i == 0); err != nil {
-			return nil, err
+		if err := r.generator.Pile(ctx, merchant, orders, i == 0, gap); err != nil {
+			return err
 		}
 		sleepUntil(ctx, time.Now().Add(rest))
 		waits[i] = r.generator.TimePage(merchant, rest)
 	}
-	result.Note("closed_orders_ahead", float64(closed))
-	result.Note("clean_page_p50_ms", waits[0].P50)
-	result.Note("page_behind_closed_p50_ms", waits[1].P50)
-	result.Note("page_behind_closed_p99_ms", waits[1].P99)
-	result.AtMost("page_behind_closed_ratio", ratio(waits[1].P50, waits[0].P50), 2)
-	return result, nil
+	result.Note(name+"clean_page_p50_ms", waits[0].P50)
+	result.Note(name+"page_behind_closed_p50_ms", waits[1].P50)
+	result.Note(name+"page_behind_closed_p99_ms", waits[1].P99)
+	result.Note(name+"page_behind_closed_max_ms", waits[1].Max)
+	result.AtMost(name+"page_behind_closed_ratio", ratio(waits[1].P50, waits[0].P50), 2)
+	return nil
 }
 
 // watchKept returns the most that the cluster has kept of each thing, in each quarter of the run.

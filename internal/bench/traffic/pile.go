@@ -10,29 +10,37 @@ import (
 )
 
 // Pile gives a merchant new orders, and then closes them unless they are to stay open.
-func (g *Generator) Pile(ctx context.Context, merchant, count int64, open bool) error {
+// Each write begins at least a gap after the last.
+func (g *Generator) Pile(ctx context.Context, merchant, count int64, open bool, gap time.Duration) error {
+	each := func(do func(context.Context, int64) error) error {
+		start := time.Now()
+		return quillmart.Each(ctx, count, func(ctx context.Context, i int64) error {
+			time.Sleep(time.Until(start.Add(time.Duration(i) * gap)))
+			return do(ctx, i)
+		}, nil)
+	}
 	orders := make([]quillmart.Order, count)
 	for i := range orders {
 		orders[i] = g.Oracle.BeginCreate(merchant, !open, g.now())
 	}
-	err := quillmart.Each(ctx, count, func(ctx context.Context, i int64) error {
+	err := each(func(ctx context.Context, i int64) error {
 		_, err := g.Store.PutOrder(ctx, orders[i])
 		if err == nil {
 			g.Oracle.EndCreate(orders[i], oracle.Written, g.now())
 		}
 		return err
-	}, nil)
+	})
 	if err != nil || open {
 		return err
 	}
-	return quillmart.Each(ctx, count, func(ctx context.Context, i int64) error {
+	return each(func(ctx context.Context, i int64) error {
 		g.Oracle.BeginCloseHeld(orders[i], g.now())
 		_, err := g.Store.CloseOrder(ctx, orders[i])
 		if err == nil {
 			g.Oracle.EndClose(orders[i], oracle.Written, g.now())
 		}
 		return err
-	}, nil)
+	})
 }
 
 // TimePage asks for a merchant's page again and again for some whole seconds, one call at a time.

@@ -47,7 +47,7 @@ func newWorker(h *Host) *worker {
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
-		w.admission.tick(w.lane.MeasureDelay())
+		w.admission.tick(max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
 		w.router.Tick()
 		w.replicas.Tick()
 	})

@@ -1,8 +1,12 @@
 package index
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/ledgerline/ledgerline/internal/keys"
 	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
@@ -23,11 +27,26 @@ func (l *leader) Foresee(req *shard.Request) func(kv.Reader) {
 		return nil
 	case l.unique():
 		return l.foreseeOwner(p.Value)
-	case l.heads.holds(p):
-		return nil
 	default:
-		return readOf(p.Lo, p.Hi, p.Descending, p.Limit+1)
+		return l.foreseePage(p)
 	}
+}
+
+// foreseePage leaves out what a head holds, where the engine has a queue's deleted keys.
+func (l *leader) foreseePage(p *schema.Plan) func(kv.Reader) {
+	lo, hi, rows := p.Lo, p.Hi, p.Limit+1
+	if h := l.heads.of(p); h != nil {
+		lo, hi = slices.MaxFunc([][]byte{lo, h.lo}, bytes.Compare), slices.MinFunc([][]byte{hi, h.hi}, bytes.Compare)
+		for _, r := range h.rows {
+			if within(h.key(r), p.Lo, p.Hi) {
+				rows--
+			}
+		}
+	}
+	if rows <= 0 || bytes.Compare(lo, hi) >= 0 {
+		return nil
+	}
+	return readOf(lo, hi, p.Descending, rows)
 }
 
 func (m *machine) foreseeOwner(value []byte) func(kv.Reader) {

@@ -113,12 +113,6 @@ func (hs *heads) of(p *schema.Plan) *head {
 	return both[side]
 }
 
-// holds reports whether a query's first rows are in a head.
-func (hs *heads) holds(p *schema.Plan) bool {
-	h := hs.of(p)
-	return h != nil && (len(h.rows) > p.Limit || bytes.Compare(h.lo, h.hi) >= 0)
-}
-
 func (hs *heads) promote(value []byte) *ends {
 	both := hs.old[string(value)]
 	if both == nil {

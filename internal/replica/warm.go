@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
@@ -16,8 +16,21 @@ const maxWarming = 16
 
 // warmer is a lane's queue of such reads. Open requests bound it.
 type warmer struct {
-	waiting []func()
+	waiting []warming
 	running int
+}
+
+type warming struct {
+	since time.Duration
+	start func()
+}
+
+// DiskDelay returns how long reads now wait for their turn at the disk.
+func (s *Set) DiskDelay() time.Duration {
+	if len(s.warmer.waiting) == 0 {
+		return 0
+	}
+	return s.Lane.Now() - s.warmer.waiting[0].since
 }
 
 // warm reports whether it has taken the request, and will serve it later.
@@ -32,7 +45,7 @@ func (r *replica) warm(req *shard.Request) bool {
 	}
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
-	s.warmer.waiting = append(s.warmer.waiting, func() {
+	s.warmer.waiting = append(s.warmer.waiting, warming{s.Lane.Now(), func() {
 		if req.Answered() {
 			return
 		}
@@ -41,12 +54,11 @@ func (r *replica) warm(req *shard.Request) bool {
 		s.Lane.Offload(func() { read(committed) }, func() {
 			s.warmer.running--
 			if !req.Answered() {
-				r.followed = slices.DeleteFunc(r.followed, func(other *shard.Request) bool { return other == req })
 				r.serve(req)
 			}
 			s.warmer.start()
 		})
-	})
+	}})
 	s.warmer.start()
 	return true
 }
@@ -54,7 +66,7 @@ func (r *replica) warm(req *shard.Request) bool {
 func (w *warmer) start() {
 	for len(w.waiting) > 0 && w.running < maxWarming {
 		next := w.waiting[0]
-		w.waiting[0], w.waiting = nil, w.waiting[1:]
-		next()
+		w.waiting[0], w.waiting = warming{}, w.waiting[1:]
+		next.start()
 	}
 }

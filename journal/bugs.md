@@ -4,6 +4,8 @@ The holes that modelling found in the restart rule, before it ran, are in `resta
 
 ## Found by the simulation
 
+The *witness* of the older rows is the rule that pledges replaced (`restart-rule.md`), and its unit tests went with it.
+
 Seeds are not given, because any change to the code changes what a seed does. Instead, several of these bugs can be put back
 (`internal/sim/testdata/planted`), and `./test.sh planted` shows that the simulation still finds them.
 
@@ -23,6 +25,7 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | Lag was read from the monotonic clock alone, which stops while a machine is suspended. Leases already allowed for that. | P5, 1 in 12,000. | Lag too goes by whichever clock has run further. | `TestSchedules` |
 | A replica of the catalog came back knowing only voters that had since been moved away and deleted. It waited for them, the new voters needed it, and only the catalog could have told it. | The catalog stayed down with enough nodes up, 2 in about 40,000. | While the catalog does not answer, agents ask each other for a newer copy. | `TestSchedules` |
 | A witness whose machine had been suspended did not know of its pause, since its monotonic clock had stood still too. It vouched for an old disk, and a committed command was lost. | A leader lacked a command, 1 in 100,000. | A witness also compares its two clocks. | `TestAWitnessThatWasSuspendedDoesNotTestify` |
+| A leader of the catalog was frozen while pledged, and its witness was moved away. It ignored the only voter that could tell it of a later term, and its own node went on asking it for the catalog, by which alone the pledge could lapse. | A node kept an old view, 1 in 8,000. | A replica enters a later term even on an ignored voter's word. | `TestSchedules`; the model allows it |
 
 Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
 argued to be safe. The last seven appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
@@ -58,6 +61,14 @@ A second review read the polling loop, and the reads that are confirmed in paral
 It also found a gap in the simulation. A caller that took a claim with no follower's answer (planted `unattested-read`) broke no client's history
 in five minutes on four cores, since the very record has to change in that instant. Every read between shards is now held to the last change that its
 shard had pushed, and the 55th schedule caught it.
+
+A third review read the pledges, before any long run. These were found by argument alone, and no test shows them:
+
+| What was wrong | The fix |
+|---|---|
+| A new run inherited one pledge. A lapsed one, still held by a removed witness, could hide the one in force. | It inherits all. |
+| A replica that did not yet know of its promotion could pledge, and a learner reports no log. | Only a voter pledges. |
+| An old offer could be taken up after its witness had gone, which left two sound replicas waiting for nothing. | No pledge goes to a witness that is down. |
 
 ## Found by `ledgerline chaos` and the races on real processes
 

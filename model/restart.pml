@@ -237,6 +237,7 @@ active [2] proctype holder() provided (!over) {
 #endif
      }
   :: d_step { sent[me].made -> held[me].made = true; held[me].term = sent[me].term; held[me].log = sent[me].log }
+  :: d_step { bound[me] && open(0) && n[third(me)].term > n[0].term -> follow(0, n[third(me)].term) }   /* but terms are news */
   :: d_step { drop(held[me]) }                /* An old release arrives. */
   :: d_step { drop(sent[me]) }                /* An old query arrives. */
   :: d_step { bound[me] -> drop(held[me]); confirmed[me] = true;

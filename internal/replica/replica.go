@@ -141,6 +141,11 @@ func (r *replica) touch() {
 // All of them come this way, so here a pledge is kept.
 func (r *replica) step(m *raftpb.Message) {
 	if r.ignores(m.GetFrom()) {
+		// Entering a term promises nothing, and a deposed leader may hear of it from nobody else.
+		proposed := m.GetType() == raftpb.MsgPreVote || m.GetType() == raftpb.MsgPreVoteResp
+		if !proposed && m.GetTerm() > r.raft.BasicStatus().GetTerm() {
+			r.enterTerm(m.GetTerm())
+		}
 		return
 	}
 	_ = r.raft.Step(m)

@@ -28,6 +28,7 @@ func (c *Cluster) Backfill(ctx context.Context, patience time.Duration) (*report
 		return nil, err
 	}
 
+	c.awaitCompactions(ctx)
 	rate, err := c.share(ctx, 0.5)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,8 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	// A run waits this long, at most, for leaders to be where they belong.
-	calmTimeout = 30 * time.Second
+	calmTimeout       = 30 * time.Second
+	compactionTimeout = 10 * time.Minute
 	// Only so many nodes are profiled.
 	profiledNodes = 9
 )
@@ -215,6 +216,19 @@ func (c *Cluster) calm(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// awaitCompactions waits until the engines have digested a load or a build, so that the next run is not charged for it.
+func (c *Cluster) awaitCompactions(ctx context.Context) {
+	began := time.Now()
+	for before := c.metrics(); time.Since(began) < compactionTimeout && sleepUntil(ctx, time.Now().Add(2*time.Second)); {
+		now := c.metrics()
+		if now.Since(before, "ledgerline_engine_written_bytes_total") == 0 {
+			break
+		}
+		before = now
+	}
+	c.logf("waited %.0f s for compactions", time.Since(began).Seconds())
 }
 
 // metrics leaves it to the first part to ask the nodes.

@@ -33,6 +33,7 @@ func (c *Cluster) Large(ctx context.Context) (*report.Result, error) {
 	if c.local == nil || c.Nodes < placement.Replicas {
 		return nil, errors.New("this scenario starts its own cluster, of three nodes or more")
 	}
+	c.awaitCompactions(ctx)
 	steady, err := c.measure(ctx, c.even("large", "steady", c.Rate, c.Duration))
 	if err != nil {
 		return nil, err

@@ -64,13 +64,17 @@ func PaceCollector(memory int64) {
 
 // pace sets the goal of the next collection, and runs again after it.
 func pace(memory int64) {
-	live := max(metric("/gc/heap/live:bytes"), minLive)
-	debug.SetGCPercent(growthPercent + int(100*min(memory/8, maxHeadroom)/live))
+	live := liveHeap()
+	debug.SetGCPercent(int(100 * growth(memory, live) / live))
 	overhead := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes") -
 		metric("/memory/classes/heap/free:bytes") - metric("/memory/classes/heap/objects:bytes")
 	debug.SetMemoryLimit(max(memory-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
 	runtime.AddCleanup(new(*byte), pace, memory)
 }
+
+func liveHeap() int64 { return max(metric("/gc/heap/live:bytes"), minLive) }
+
+func growth(memory, live int64) int64 { return live*growthPercent/100 + min(memory/8, maxHeadroom) }
 
 func metric(name string) int64 {
 	sample := []metrics.Sample{{Name: name}}

@@ -3,7 +3,6 @@ package budget
 import (
 	"context"
 	"runtime"
-	"runtime/metrics"
 	"time"
 	"unsafe"
 
@@ -28,16 +27,16 @@ func UseHugePages(memory int64) (warm func(context.Context)) {
 	}
 	reserved := make([]byte, min(memory, 16<<30))
 	_ = unix.Madvise(reserved, unix.MADV_HUGEPAGE) // It is only advice.
-	start, size := uintptr(unsafe.Pointer(&reserved[0])), uint64(len(reserved))
+	start, size := uintptr(unsafe.Pointer(&reserved[0])), int64(len(reserved))*3/4
 	runtime.GC()
 
 	return func(ctx context.Context) {
 		ticker := time.NewTicker(warmInterval)
 		defer ticker.Stop()
-		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-		for warmed := uint64(0); ctx.Err() == nil && warmed < size; {
-			metrics.Read(goal)
-			for wanted := min(goal[0].Value.Uint64()*9/8, size); warmed < wanted; warmed += hugePage {
+		for warmed := int64(0); ctx.Err() == nil && warmed < size; {
+			// Not the runtime's own goal, which is wild from the end of a collection until pace has run.
+			live := liveHeap()
+			for wanted := min((live+growth(memory, live))*9/8, size); warmed < wanted; warmed += hugePage {
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(warmed), hugePage, unix.MADV_POPULATE_WRITE) // It changes no contents.
 			}
 			select {

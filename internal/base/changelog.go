@@ -13,8 +13,11 @@ import (
 //
 //	the bytes ever logged before it (8) | wire.Run
 
-// A fetch reads about so many bytes of runs at most.
-const maxBytesRead = 128 << 10
+// A fetch reads about so many bytes of runs, and more only to gain on the writers.
+const (
+	usualBytesRead = 128 << 10
+	maxBytesRead   = 1 << 20
+)
 
 func changeKey(dst []byte, lsn uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, changePrefix), lsn)
@@ -45,8 +48,8 @@ func (m *machine) storeRun() {
 	}
 }
 
-// feed returns what the changes after an LSN do to one of a build's shards.
-func (m *machine) feed(b *build, to uint32, after uint64) *wire.Feed {
+// feed returns what the changes after an LSN do to one of a build's shards, as far as about so many bytes of runs go.
+func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed {
 	feed := &wire.Feed{After: after, Through: m.state.Lsn, Floor: m.state.Floor}
 	from := max(after, b.scan.Start)
 	if from >= max(m.lastEffect[to], m.openedAt) {
@@ -69,7 +72,7 @@ func (m *machine) feed(b *build, to uint32, after uint64) *wire.Feed {
 		read += len(stored)
 	}
 	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
-		if collect(value); read > maxBytesRead {
+		if collect(value); read > limit {
 			feed.Through, feed.Floor, feed.More = binary.BigEndian.Uint64(key[1:]), nil, true
 		}
 		return !feed.More

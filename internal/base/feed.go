@@ -37,6 +37,7 @@ type feed struct {
 	build      uint32
 	subscriber shard.Address // zero if there is none
 	fetchedAt  time.Duration
+	logEnd     uint64 // at that time
 	sent       uint64 // the subscriber has been sent all up to this LSN, and nothing since concerns it
 	pushed     int
 	checkpoint uint64
@@ -53,7 +54,7 @@ func (m *machine) Follow(_ shard.Env, req *shard.Request) bool {
 	if b == nil || fetch.Needed == 0 || fetch.Needed > m.state.Lsn {
 		return false
 	}
-	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: m.feed(b, req.From.Shard, fetch.Received)}})
+	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: m.feed(b, req.From.Shard, fetch.Received, usualBytesRead)}})
 	return true
 }
 
@@ -97,10 +98,12 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 		// The next push still follows on from the last, for it may overtake this reply.
 		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Floor: l.state.Floor}
 	} else {
-		reply = l.feed(b, req.From.Shard, fetch.Received)
+		// Twice what has been logged since the last fetch, or a shard that is behind might never catch up.
+		limit := min(max(2*(l.state.LogEnd-f.logEnd), usualBytesRead), maxBytesRead)
+		reply = l.feed(b, req.From.Shard, fetch.Received, int(limit))
 		f.sent = reply.Through
 	}
-	f.subscriber, f.fetchedAt = shard.Address{}, now
+	f.subscriber, f.fetchedAt, f.logEnd = shard.Address{}, now, l.state.LogEnd
 	if !reply.More && !reply.Trimmed {
 		f.subscriber, f.pushed = req.From, 0
 		reply.Current = confirmed
@@ -112,7 +115,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 func (l *leader) feedOf(b *build, to uint32) *feed {
 	f := l.feeds[to]
 	if f == nil {
-		f = &feed{build: b.Build, lease: lease{markUntil: l.electedAt + leaseWait}}
+		f = &feed{build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait}}
 		l.feeds[to] = f
 	}
 	return f

@@ -3,10 +3,12 @@ package stories
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/token"
 )
 
@@ -251,4 +253,27 @@ func TestAnIndexShardThatHasLostItsMajorityThrottlesNobody(t *testing.T) {
 	for _, w := range s.flood(100, 2*time.Second, func() {}) {
 		w.succeeds()
 	}
+}
+
+// Its fetches were all of one size, so a bulk load could push a healthy shard off the change log.
+func TestAnIndexShardGainsOnWritersThatLogMuchBetweenItsFetches(t *testing.T) {
+	const rounds, saves, writes = 6, 2, 15
+	s := begin(t)
+	orders := s.ready(openOrders())
+	ids, note := s.neighbours("ann", rounds*saves*writes), strings.Repeat("x", 10_000)
+	held := s.Hold(changes)
+	for round := range slices.Chunk(ids, saves*writes) {
+		for run := range slices.Chunk(round, writes) {
+			for _, id := range run {
+				s.put(id, `"merchant":1,"open":true,"at":1,"note":%q`, note).succeeds()
+			}
+			s.Run(time.Second)
+		}
+		fetches := slices.DeleteFunc(held.Steal(), func(step *shardtest.Step) bool { return step.To != s.home("ann").ID })
+		held = s.Hold(changes)
+		fetches[len(fetches)-1].Take()
+		s.Run(2 * tick)
+	}
+	stored := orders.shard().Stored('e')
+	s.expect(stored >= len(ids)-saves*writes, "the index has %d of %d entries", stored, len(ids))
 }

@@ -26,6 +26,7 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | A replica of the catalog came back knowing only voters that had since been moved away and deleted. It waited for them, the new voters needed it, and only the catalog could have told it. | The catalog stayed down with enough nodes up, 2 in about 40,000. | While the catalog does not answer, agents ask each other for a newer copy. | `TestSchedules` |
 | A witness whose machine had been suspended did not know of its pause, since its monotonic clock had stood still too. It vouched for an old disk, and a committed command was lost. | A leader lacked a command, 1 in 100,000. | A witness also compares its two clocks. | `TestAWitnessThatWasSuspendedDoesNotTestify` |
 | A leader of the catalog was frozen while pledged, and its witness was moved away. It ignored the only voter that could tell it of a later term, and its own node went on asking it for the catalog, by which alone the pledge could lapse. | A node kept an old view, 1 in 8,000. | A replica enters a later term even on an ignored voter's word. | `TestSchedules`; the model allows it |
+| A leader pledged after a reset, and its witness was lost before it could release it. The leader counted the voter that it ignored as alive, so it never stepped down, and `status` did not say whom to give up. | A shard stayed stuck, 1 in 20,000. | An ignored voter does not count as alive. | `TestSchedules` |
 
 Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
 argued to be safe. The last seven appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for

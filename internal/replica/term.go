@@ -238,7 +238,7 @@ func (t *term) tick(now time.Duration) {
 }
 
 func (t *term) alive(id uint64) bool {
-	return id == t.r.id || !t.r.set.Peer(t.r.nodeOf(id)).Down
+	return id == t.r.id || !t.r.set.Peer(t.r.nodeOf(id)).Down && !t.r.ignores(id)
 }
 
 // majority reports whether a majority of the voters is in some set.

@@ -89,7 +89,7 @@ func (w *world) raise(what string, d time.Duration, counters ...*int) {
 // victim is as often as not the leader of some shard.
 func (w *world) victim() *machine {
 	if t := w.truths[oneOf(w.schedule, w.view.Shards()...).Id]; t != nil && t.term != 0 && w.chance(50) {
-		return t.leaders[t.term].machine
+		return t.leader().machine
 	}
 	return oneOf(w.schedule, w.machines...)
 }

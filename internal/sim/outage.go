@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -33,13 +34,22 @@ func (l *workload) outage() {
 	l.sleep(leasesOver)
 	c := l.newClient("writer")
 	c.patient = true
+	heldUp := map[uint32]bool{}
 	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
 		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
 		req.IfAbsent = false
 		c.write(req, func(reply *api.WriteReply) {
-			if done = true; reply == nil {
+			if done = true; reply != nil {
+				return
+			}
+			// Beside a source, the shard's leader can still fetch, and renews its lease until
+			// it finds that it cannot log. So there the one lease may be waited out late.
+			table := l.view.TableNamed(req.Table)
+			source := schema.RecordShard(table, must(schema.WriteKey(table, req)))
+			if heldUp[source] || l.truths[source].leader() != l.truths[l.silenced].leader() {
 				l.fail("a write failed while shard %d was down, and needs no claim there", l.silenced)
 			}
+			heldUp[source] = true
 		})
 		l.await("a write", func() bool { return done })
 	}

@@ -28,6 +28,8 @@ type truth struct {
 	pushed  uint64              // the highest LSN that any leader has pushed
 }
 
+func (t *truth) leader() *process { return t.leaders[t.term] }
+
 // watched is a real machine that is held to the truth. Its place in the log is
 // kept in front of its state, so it follows restarts and snapshots.
 type watched struct {

@@ -29,8 +29,8 @@ type client struct {
 	*world
 	name  string
 	audit bool
-	// A patient client gives every call the time that it needs.
-	patient bool
+	// With a timeout of its own, a client is neither hasty nor slowed on its way.
+	timeout time.Duration
 	// leaders holds the node that last answered for each shard.
 	leaders map[uint32]uint32
 }
@@ -42,8 +42,12 @@ func (w *world) newClient(name string) *client {
 // send makes one try at one node. The request may arrive after done has given up on it.
 func (c *client) send(node, shard uint32, req *wire.Request, done func(*wire.Reply, error)) {
 	timeout := oneOf(c.schedule, 30*time.Millisecond, 300*time.Millisecond, time.Second, time.Second)
-	if c.audit || c.patient || req.GetCatalog() != nil {
+	if c.audit || req.GetCatalog() != nil {
 		timeout = 2 * time.Second
+	}
+	latency := c.clientLatency
+	if c.timeout > 0 {
+		timeout, latency = c.timeout, c.latency
 	}
 	req = req.CloneVT()
 	req.CatalogVersion, req.TimeoutMs = c.view.Version, uint32(timeout.Milliseconds())
@@ -59,11 +63,11 @@ func (c *client) send(node, shard uint32, req *wire.Request, done func(*wire.Rep
 		return
 	}
 	c.after(timeout+100*time.Millisecond, func() { finish(nil, errNoReply) })
-	c.after(c.clientLatency(), func() {
+	c.after(latency(), func() {
 		p.do(func() {
 			p.host.Submit(shard, req, func(reply *wire.Reply) {
 				reply = reply.CloneVT()
-				c.after(c.clientLatency(), func() {
+				c.after(latency(), func() {
 					if reply.Error != nil {
 						finish(nil, reply.Error)
 					} else {

@@ -31,28 +31,7 @@ func (l *workload) outage() {
 	l.silenced = oneOf(l.schedule, before.Ranges...).Shard
 	l.note("for %v: shard %d is down", length, l.silenced)
 	l.stats.Faults++
-	l.sleep(leasesOver)
-	c := l.newClient("writer")
-	c.patient = true
-	heldUp := map[uint32]bool{}
-	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
-		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
-		req.IfAbsent = false
-		c.write(req, func(reply *api.WriteReply) {
-			if done = true; reply != nil {
-				return
-			}
-			// Beside a source, the shard's leader can still fetch, and renews its lease until
-			// it finds that it cannot log. So there the one lease may be waited out late.
-			table := l.view.TableNamed(req.Table)
-			source := schema.RecordShard(table, must(schema.WriteKey(table, req)))
-			if heldUp[source] || l.truths[source].leader() != l.truths[l.silenced].leader() {
-				l.fail("a write failed while shard %d was down, and needs no claim there", l.silenced)
-			}
-			heldUp[source] = true
-		})
-		l.await("a write", func() bool { return done })
-	}
+	l.writeThroughout(length)
 
 	l.silenced = 0
 	l.sleep(leasesOver)
@@ -60,6 +39,29 @@ func (l *workload) outage() {
 		if l.stats.Rebuilds++; l.maxLogBytes == 0 {
 			l.fail("index %s was rebuilt, and should have caught up", x.Name)
 		}
+	}
+}
+
+// writeThroughout allows each base shard to hold a write up once, for a lease. That may come
+// late: an idle index leader goes on fetching from its own node until its log first sticks.
+func (l *workload) writeThroughout(length time.Duration) {
+	c, heldUp := l.newClient("writer"), map[uint32]bool{}
+	c.timeout = leasesOver
+	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
+		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
+		req.IfAbsent = false
+		table := l.view.TableNamed(orders)
+		home := schema.RecordShard(table, must(schema.WriteKey(table, req)))
+		c.write(req, func(reply *api.WriteReply) {
+			// The last try, which is the last call in the history.
+			try := l.history.Ops[len(l.history.Ops)-1]
+			slow := try.Done-try.Sent > time.Second
+			if reply == nil || slow && heldUp[home] {
+				l.fail("a write failed or was held up again while shard %d was down, and needs no claim there", l.silenced)
+			}
+			done, heldUp[home] = true, heldUp[home] || slow
+		})
+		l.await("a write", func() bool { return done })
 	}
 }
 

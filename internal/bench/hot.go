@@ -47,9 +47,14 @@ func (c *Cluster) Hot(ctx context.Context, names []string) (*report.Result, erro
 		return nil, errors.New("name at least one run")
 	}
 	result := gather(runs[len(runs)-1], runs)
+	return result, c.noteSpreads(ctx, result)
+}
+
+// noteSpreads shows what a scenario has done for good to the merchants' pages.
+func (c *Cluster) noteSpreads(ctx context.Context, result *report.Result) error {
 	merchants, err := c.client.IndexStatus(ctx, c.Layout.MerchantIndex().Name)
 	result.Note("merchants_spread", float64(len(merchants.GetSpreads())))
-	return result, err
+	return err
 }
 
 func (c *Cluster) prepareHot(ctx context.Context, name string) (hotRun, error) {

@@ -29,7 +29,7 @@ func (c *Cluster) Overload(ctx context.Context) (*report.Result, error) {
 	result.PrintSeconds(c.Log, result.EventAt-2, result.EventAt+8, report.Login, report.List, report.Create, report.Close)
 	overloadFigures(result)
 	result.AtMost("elections", c.metrics().Since(before, "ledgerline_elections_total"), 0)
-	return result, nil
+	return result, c.noteSpreads(ctx, result)
 }
 
 func overloadFigures(r *report.Result) {
@@ -44,6 +44,7 @@ func overloadFigures(r *report.Result) {
 	r.Note("lookup_p99_ms", lookups.P99)
 	r.Note("refused_as_overloaded", float64(refusals.Count))
 	r.AtMost("failed_in_other_ways", float64(lookups.Errors+writes.Errors-refusals.Count), 0)
+	r.Note("refusal_p50_ms", refusals.P50)
 	r.Note("refusal_p99_ms", refusals.P99)
 	r.AtMost("limits_hold_again_after_s", float64(after.Recovery()), 5)
 }

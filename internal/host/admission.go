@@ -1,6 +1,8 @@
 package host
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -10,65 +12,122 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A lane that stays behind refuses a share of its clients' writes, and only when
-// it refuses nearly all of those, lookups. A refusal costs next to nothing, so
-// the rest are served at full speed. Work from peers was admitted elsewhere, and
-// is never refused.
+// A lane that stays behind gives its clients an allowance: so many requests a
+// tick. Lookups draw on it first, writes get the rest, and backfills wait. The
+// allowance follows what the lane can do, not what it is offered, so refusals end
+// as soon as the load falls. A refusal costs next to nothing. Work from peers was
+// admitted elsewhere, and is never refused.
 
 const (
 	defaultShedAfter = 8 * time.Millisecond
-	// A hiccup is not overload: shedding begins after so many ticks in a row.
+	// A lookup waits at every hop, so while there are lookups the delay is steered to a fraction of that.
+	lookupsTighten = 4
+	// A hiccup is not overload: an allowance is set after so many ticks in a row at
+	// the full delay, or after more of them at less.
 	patienceTicks = 4
-	// The share that is shed, in thousandths: of writes up to shedAll, then of lookups.
-	shedAll  = 1000
-	maxShed  = 2*shedAll - 100
-	shedStep = 25
+	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
+	cut, maxCuts = 0.04, 4
+	growth       = 0.02
+	// It is lifted once it is so many times what is offered.
+	ample = 1.25
 
 	// So few clients are never refused, however slow the lane: they are not the
 	// cause, and turning them away would not help.
 	fewOpen = 64
 
 	maxLogBacklog = 64 << 20
+
+	// Shares are in thousandths.
+	whole = 1000
 )
 
 // admission is one lane's judgement of its load. The atomic fields are used off the lane.
 type admission struct {
-	// A lane is behind if work waits this long for it, on average over a tick.
-	behindDelay time.Duration
-	behindTicks int
-	shed        atomic.Int32
-	open        atomic.Int32 // clients' requests that are not yet answered
-	drawn       atomic.Uint64
+	shedAfter time.Duration
+	// overdue counts the ticks in a row that were behind, each by its share of shedAfter.
+	overdue   float64
+	allowance float64 // infinite while the lane keeps up
+	tickedAt  time.Duration
+
+	lookups, writes demand
+	open            atomic.Int32 // clients' requests that are not yet answered
+	drawn           atomic.Uint64
 }
 
-// tick sheds faster the further behind the lane is, and relents steadily.
-func (a *admission) tick(delay time.Duration) {
-	shed := a.shed.Load()
-	if delay < a.behindDelay {
-		a.behindTicks = 0
-		a.shed.Store(max(shed-shedStep, 0))
-	} else if a.behindTicks++; a.behindTicks >= patienceTicks || shed > 0 {
-		a.shed.Store(min(shed+shedStep*int32(min(delay/a.behindDelay, 4)), maxShed))
-	}
+func (a *admission) init(shedAfter time.Duration) {
+	a.shedAfter, a.allowance = cmp.Or(shedAfter, defaultShedAfter), math.Inf(1)
 }
+
+// demand is the requests of one kind.
+type demand struct {
+	arrived atomic.Int32 // since the last tick
+	refused atomic.Int32 // the share that is to be
+	offered float64      // in a tick, lately
+}
+
+func (d *demand) measure(ticks float64) {
+	d.offered += (float64(d.arrived.Swap(0))/ticks - d.offered) / 2
+}
+
+func (d *demand) allow(allowance float64) {
+	d.refused.Store(int32(whole * min(max(d.offered-allowance, 0)/max(d.offered, 1), 1)))
+}
+
+// tick takes how long work has waited for the lane since the last.
+func (a *admission) tick(now, delay time.Duration) {
+	ticks := max(float64(now-a.tickedAt)/float64(shard.TickInterval), 0.5)
+	a.tickedAt = now
+	a.lookups.measure(ticks)
+	a.writes.measure(ticks)
+	offered, target := a.lookups.offered+a.writes.offered, a.shedAfter
+	if a.lookups.offered >= 1 {
+		target /= lookupsTighten
+	}
+	if a.overdue += min(float64(delay)/float64(a.shedAfter), 1); delay < target {
+		a.overdue = 0
+	}
+
+	switch impatient := a.overdue >= patienceTicks; {
+	case math.IsInf(a.allowance, 1) && !impatient:
+	case delay < target:
+		if a.allowance += a.allowance*growth + 1; a.allowance >= ample*offered {
+			a.allowance = math.Inf(1)
+		}
+	default:
+		// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
+		floor := min(a.allowance, a.lookups.offered)
+		if impatient && delay >= a.shedAfter && a.allowance <= 1.1*a.lookups.offered {
+			floor = a.lookups.offered / 10
+		}
+		a.allowance = max(min(a.allowance, offered)*(1-cut*min(float64(delay)/float64(target), maxCuts)), floor)
+	}
+	a.lookups.allow(a.allowance)
+	a.writes.allow(a.allowance - a.lookups.offered)
+}
+
+// refusing reports whether any writes are being refused.
+func (a *admission) refusing() bool { return a.writes.refused.Load() > 0 && a.open.Load() > fewOpen }
 
 // admit decides whether to take a client's request. It runs off the lane.
 func (w *worker) admit(req *wire.Request) *api.Error {
-	write, shed := req.GetWrite() != nil, int(w.admission.shed.Load())
-	if !write {
-		shed -= shedAll
+	a, write := &w.admission, req.GetWrite() != nil
+	kind := &a.lookups
+	if write {
+		kind = &a.writes
 	}
-	if w.admission.open.Load() <= fewOpen {
-		shed = 0
+	kind.arrived.Add(1)
+	refused := int(kind.refused.Load())
+	if a.open.Load() <= fewOpen {
+		refused = 0
 	}
 	if w.lane.Backlog() > maxBacklog/2 || write && w.host.cfg.Logs.Backlog() > maxLogBacklog {
-		shed = shedAll
+		refused = whole
 	}
-	if shed <= 0 {
+	if refused == 0 {
 		return nil
 	}
-	rng := rand.New(rand.NewPCG(w.admission.drawn.Add(1), w.host.cfg.Seed))
-	if rng.IntN(shedAll) >= shed {
+	rng := rand.New(rand.NewPCG(a.drawn.Add(1), w.host.cfg.Seed))
+	if rng.IntN(whole) >= refused {
 		return nil
 	}
 	return shard.Overloaded(rng, "node %d is overloaded", w.host.cfg.Node)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -13,66 +14,105 @@ var (
 	lookup = &wire.Request{Op: &wire.Request_Get{Get: &api.GetRequest{}}}
 )
 
-func crowded(t *testing.T) *worker {
+// crowd offers a lane some load, tick by tick.
+type crowd struct {
+	*worker
+	now time.Duration
+	// Of the last tick.
+	lookups, writes int
+}
+
+func newCrowd(t *testing.T) *crowd {
 	w := newSite(t).workers[0]
 	w.admission.open.Store(fewOpen + 1)
-	return w
+	return &crowd{worker: w}
 }
 
-func (w *worker) ticks(n int, delay time.Duration) {
-	for range n {
-		w.admission.tick(delay)
-	}
-}
-
-// refuses returns the share that is refused, in percent.
-func (w *worker) refuses(req *wire.Request) (n int) {
-	for range 10_000 {
-		if w.admit(req) != nil {
-			n++
+// offer has as many lookups as writes come in each tick. Delay says what those admitted cause.
+func (c *crowd) offer(ticks, each int, delay func(admitted int) time.Duration) {
+	admitted := func(req *wire.Request) (n int) {
+		for range each {
+			if c.admit(req) == nil {
+				n++
+			}
 		}
+		return n
 	}
-	return (n + 99) / 100
+	for range ticks {
+		c.lookups, c.writes = admitted(lookup), admitted(write)
+		c.now += shard.TickInterval
+		c.admission.tick(c.now, delay(c.lookups+c.writes))
+	}
+}
+
+func always(delay time.Duration) func(int) time.Duration {
+	return func(int) time.Duration { return delay }
+}
+
+// beyond is a lane that can take so many requests in a tick, and queues the rest.
+func beyond(capacity int) func(int) time.Duration {
+	queue := 0
+	return func(admitted int) time.Duration {
+		queue = max(queue+admitted-capacity, 0)
+		return shard.TickInterval * time.Duration(queue) / time.Duration(capacity)
+	}
 }
 
 func TestHiccupsShedNothing(t *testing.T) {
-	w := crowded(t)
+	c := newCrowd(t)
 	for range 10 {
-		if w.ticks(patienceTicks-1, time.Second); w.refuses(write) > 0 {
-			t.Fatal("writes are refused")
+		for ticks, delay := range map[int]time.Duration{patienceTicks - 1: time.Second, 2*patienceTicks - 1: defaultShedAfter / 2} {
+			c.offer(ticks, 500, always(delay))
+			if c.offer(1, 500, always(0)); c.writes < 500 {
+				t.Fatal("writes are refused")
+			}
 		}
-		w.ticks(1, 0)
 	}
 }
 
-func TestWritesAreShedBeforeLookupsAndBothComeBack(t *testing.T) {
-	w := crowded(t)
-	for range 2 * maxShed / shedStep {
-		if w.ticks(1, defaultShedAfter); w.refuses(lookup) > 0 && w.refuses(write) < 100 {
-			t.Fatal("a lookup is refused while writes are taken")
+func TestTheExcessOfWritesIsShedAndNoneOnceTheLoadHasFallen(t *testing.T) {
+	c, lane := newCrowd(t), beyond(1000)
+	c.offer(60, 700, lane)
+	served := 0
+	for range 200 {
+		if c.offer(1, 700, lane); c.lookups < 700 {
+			t.Fatal("lookups are refused")
 		}
+		served += c.lookups + c.writes
 	}
-	if share := w.refuses(lookup); share < 85 || share > 95 {
-		t.Errorf("%d%% of lookups are refused at worst, want about 90", share)
+	if served < 200*900 || served > 200*1010 {
+		t.Errorf("%d are served in a tick, of a capacity of 1000", served/200)
 	}
-	if err := w.admit(write); err.GetCode() != api.Error_OVERLOADED || err.RetryAfterMs == 0 {
-		t.Errorf("a write gets %v", err)
-	}
-	if w.ticks(maxShed/shedStep, 0); w.refuses(write) > 0 {
+	if c.offer(4, 300, lane); c.writes < 300 || c.admission.refusing() {
 		t.Error("shedding outlasts the overload")
 	}
 }
 
+func TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem(t *testing.T) {
+	c := newCrowd(t)
+	for range 100 {
+		if c.offer(1, 500, always(time.Second)); c.lookups < 500 && c.writes > 0 {
+			t.Fatal("a lookup is refused while writes are taken")
+		}
+	}
+	if c.lookups < 25 || c.lookups > 75 {
+		t.Errorf("%d of 500 lookups are served at worst, want about 50", c.lookups)
+	}
+	if err := c.admit(write); err.GetCode() != api.Error_OVERLOADED || err.RetryAfterMs == 0 {
+		t.Errorf("a write gets %v", err)
+	}
+}
+
 func TestFewClientsAreRefusedOnlyByAFullLane(t *testing.T) {
-	w := crowded(t)
-	w.ticks(100, time.Second)
-	if w.admission.open.Store(fewOpen); w.refuses(write) > 0 {
+	c := newCrowd(t)
+	c.admission.open.Store(fewOpen)
+	if c.offer(100, 100, always(time.Second)); c.writes < 100 {
 		t.Error("a slow lane refuses its few clients")
 	}
 	for range maxBacklog {
-		w.lane.Post(func() {})
+		c.lane.Post(func() {})
 	}
-	if w.refuses(lookup) < 100 {
+	if c.offer(1, 100, always(0)); c.lookups > 0 {
 		t.Error("a full lane takes more")
 	}
 }

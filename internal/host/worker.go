@@ -32,7 +32,7 @@ type status struct {
 func newWorker(h *Host) *worker {
 	w := &worker{}
 	w.status.Store(&status{})
-	w.admission.behindDelay = cmp.Or(h.cfg.ShedAfter, defaultShedAfter)
+	w.admission.init(h.cfg.ShedAfter)
 	w.port = newPort(h, func() {
 		// Lookups first: what they send does not wait for the turn's writes.
 		w.replicas.StartConfirms()
@@ -47,7 +47,8 @@ func newWorker(h *Host) *worker {
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
-		w.admission.tick(max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
+		w.admission.tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
+		w.lane.HoldBackground(w.admission.refusing())
 		w.router.Tick()
 		w.replicas.Tick()
 	})

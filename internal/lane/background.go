@@ -20,6 +20,7 @@ type pacer struct {
 	// Each shard queues at most one job for each build, which bounds this.
 	waiting []func(finish func())
 	running int
+	held    bool
 
 	requests    int
 	windowStart time.Duration
@@ -44,8 +45,16 @@ func (l *Lane) Background(job func(finish func())) {
 	l.After(0, l.startJobs)
 }
 
+// HoldBackground keeps further jobs from starting, or lets them.
+func (l *Lane) HoldBackground(hold bool) {
+	if l.held != hold {
+		l.held = hold
+		l.startJobs()
+	}
+}
+
 func (l *Lane) startJobs() {
-	for len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.Now() >= l.busyUntil) {
+	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.Now() >= l.busyUntil) {
 		job, start := l.waiting[0], l.Now()
 		l.waiting = l.waiting[1:]
 		l.running++

@@ -43,14 +43,12 @@ type Lane struct {
 	cost    time.Duration // of a turn, lately
 
 	backlog atomic.Int64
-	delay   atomic.Int64
 
-	waited time.Duration
-	posts  int
 	spare  []func()
 	timers timers
 	timerN uint64
 	pacer
+	delays
 }
 
 // NewLane adds a lane. Offload must run work without holding up its caller's
@@ -88,17 +86,6 @@ func (l *Lane) Post(f func()) {
 // Backlog returns how many posts have yet to run.
 func (l *Lane) Backlog() int { return int(l.backlog.Load()) }
 
-// Delay returns what MeasureDelay last did.
-func (l *Lane) Delay() time.Duration { return time.Duration(l.delay.Load()) }
-
-// MeasureDelay returns how long posts have waited for their turn, on average since it was last called.
-func (l *Lane) MeasureDelay() time.Duration {
-	delay := l.waited / time.Duration(max(l.posts, 1))
-	l.waited, l.posts = 0, 0
-	l.delay.Store(int64(delay))
-	return delay
-}
-
 // After runs f on the lane once d has passed, and never in this turn's timers.
 func (l *Lane) After(d time.Duration, f func()) {
 	l.timerN++
@@ -130,7 +117,7 @@ func (l *Lane) Turn() bool {
 	l.inbox.Unlock()
 
 	worked, now := len(events) > 0, l.Now()
-	l.waited, l.posts = l.waited+(now-since)*time.Duration(len(events))/2, l.posts+len(events)
+	l.posts.add((now-since)/2, len(events))
 	for _, f := range events {
 		f()
 	}

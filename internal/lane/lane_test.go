@@ -96,3 +96,30 @@ func TestBackgroundWorkYieldsToClients(t *testing.T) {
 	after(restFactor*took-1, idleJobs)
 	after(1, idleJobs+1)
 }
+
+func TestBackgroundWorkWaitsWhileItIsHeld(t *testing.T) {
+	d, started := newDiary(), false
+	d.HoldBackground(true)
+	d.Background(func(func()) { started = true })
+	if d.Turn(); started {
+		t.Fatal("a job has started")
+	}
+	if d.HoldBackground(false); !started {
+		t.Fatal("the job has not started")
+	}
+}
+
+func TestTheDelayCountsTimeWithoutACoreWhileThereAreClients(t *testing.T) {
+	const away = 20 * time.Millisecond
+	for clients, want := range map[int]time.Duration{0: 0, busyRequests: away - probeInterval} {
+		d := newDiary()
+		for range clients {
+			d.Foreground()
+		}
+		d.MeasureDelay()
+		d.clock.now += away
+		if d.Turn(); d.MeasureDelay() != want {
+			t.Errorf("with %d requests the delay is %v, want %v", clients, d.Delay(), want)
+		}
+	}
+}

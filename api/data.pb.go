@@ -1028,6 +1028,61 @@ func (x *QueryReply) GetRelays() uint32 {
 	return 0
 }
 
+// DirectHello opens a framed connection, which does what Records.Direct does at less
+// cost: docs/api.md describes it. The answer is a DirectReply, with an error or none.
+type DirectHello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster that the client means.
+	Cluster       uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	ApiKey        string `protobuf:"bytes,2,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectHello) Reset() {
+	*x = DirectHello{}
+	mi := &file_api_data_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectHello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectHello) ProtoMessage() {}
+
+func (x *DirectHello) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectHello.ProtoReflect.Descriptor instead.
+func (*DirectHello) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DirectHello) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *DirectHello) GetApiKey() string {
+	if x != nil {
+		return x.ApiKey
+	}
+	return ""
+}
+
 type DirectRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*DirectRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1037,7 +1092,7 @@ type DirectRequests struct {
 
 func (x *DirectRequests) Reset() {
 	*x = DirectRequests{}
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1104,7 @@ func (x *DirectRequests) String() string {
 func (*DirectRequests) ProtoMessage() {}
 
 func (x *DirectRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1117,7 @@ func (x *DirectRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectRequests.ProtoReflect.Descriptor instead.
 func (*DirectRequests) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{11}
+	return file_api_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DirectRequests) GetRequests() []*DirectRequest {
@@ -1091,7 +1146,7 @@ type DirectRequest struct {
 
 func (x *DirectRequest) Reset() {
 	*x = DirectRequest{}
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1158,7 @@ func (x *DirectRequest) String() string {
 func (*DirectRequest) ProtoMessage() {}
 
 func (x *DirectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1171,7 @@ func (x *DirectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectRequest.ProtoReflect.Descriptor instead.
 func (*DirectRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{12}
+	return file_api_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DirectRequest) GetId() uint64 {
@@ -1184,7 +1239,7 @@ type DirectReplies struct {
 
 func (x *DirectReplies) Reset() {
 	*x = DirectReplies{}
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1251,7 @@ func (x *DirectReplies) String() string {
 func (*DirectReplies) ProtoMessage() {}
 
 func (x *DirectReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1264,7 @@ func (x *DirectReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectReplies.ProtoReflect.Descriptor instead.
 func (*DirectReplies) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{13}
+	return file_api_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirectReplies) GetReplies() []*DirectReply {
@@ -1233,7 +1288,7 @@ type DirectReply struct {
 
 func (x *DirectReply) Reset() {
 	*x = DirectReply{}
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1300,7 @@ func (x *DirectReply) String() string {
 func (*DirectReply) ProtoMessage() {}
 
 func (x *DirectReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1313,7 @@ func (x *DirectReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectReply.ProtoReflect.Descriptor instead.
 func (*DirectReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{14}
+	return file_api_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirectReply) GetId() uint64 {
@@ -1412,7 +1467,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relaysB\t\n" +
-	"\a_lag_ms\"J\n" +
+	"\a_lag_ms\"@\n" +
+	"\vDirectHello\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
+	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\"J\n" +
 	"\x0eDirectRequests\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\xc0\x02\n" +
 	"\rDirectRequest\x12\x0e\n" +
@@ -1454,7 +1512,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),        // 0: ledgerline.v1.Error.Code
 	(WriteRequest_Op)(0),   // 1: ledgerline.v1.WriteRequest.Op
@@ -1470,10 +1528,11 @@ var file_api_data_proto_goTypes = []any{
 	(*Bound)(nil),          // 11: ledgerline.v1.Bound
 	(*Condition)(nil),      // 12: ledgerline.v1.Condition
 	(*QueryReply)(nil),     // 13: ledgerline.v1.QueryReply
-	(*DirectRequests)(nil), // 14: ledgerline.v1.DirectRequests
-	(*DirectRequest)(nil),  // 15: ledgerline.v1.DirectRequest
-	(*DirectReplies)(nil),  // 16: ledgerline.v1.DirectReplies
-	(*DirectReply)(nil),    // 17: ledgerline.v1.DirectReply
+	(*DirectHello)(nil),    // 14: ledgerline.v1.DirectHello
+	(*DirectRequests)(nil), // 15: ledgerline.v1.DirectRequests
+	(*DirectRequest)(nil),  // 16: ledgerline.v1.DirectRequest
+	(*DirectReplies)(nil),  // 17: ledgerline.v1.DirectReplies
+	(*DirectReply)(nil),    // 18: ledgerline.v1.DirectReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
@@ -1482,12 +1541,12 @@ var file_api_data_proto_depIdxs = []int32{
 	11, // 3: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
 	12, // 4: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
 	2,  // 5: ledgerline.v1.Condition.op:type_name -> ledgerline.v1.Condition.Op
-	15, // 6: ledgerline.v1.DirectRequests.requests:type_name -> ledgerline.v1.DirectRequest
+	16, // 6: ledgerline.v1.DirectRequests.requests:type_name -> ledgerline.v1.DirectRequest
 	4,  // 7: ledgerline.v1.DirectRequest.write:type_name -> ledgerline.v1.WriteRequest
 	6,  // 8: ledgerline.v1.DirectRequest.get:type_name -> ledgerline.v1.GetRequest
 	8,  // 9: ledgerline.v1.DirectRequest.scan:type_name -> ledgerline.v1.ScanRequest
 	10, // 10: ledgerline.v1.DirectRequest.query:type_name -> ledgerline.v1.QueryRequest
-	17, // 11: ledgerline.v1.DirectReplies.replies:type_name -> ledgerline.v1.DirectReply
+	18, // 11: ledgerline.v1.DirectReplies.replies:type_name -> ledgerline.v1.DirectReply
 	3,  // 12: ledgerline.v1.DirectReply.error:type_name -> ledgerline.v1.Error
 	5,  // 13: ledgerline.v1.DirectReply.write:type_name -> ledgerline.v1.WriteReply
 	7,  // 14: ledgerline.v1.DirectReply.get:type_name -> ledgerline.v1.GetReply
@@ -1497,12 +1556,12 @@ var file_api_data_proto_depIdxs = []int32{
 	6,  // 18: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
 	8,  // 19: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
 	10, // 20: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	14, // 21: ledgerline.v1.Records.Direct:input_type -> ledgerline.v1.DirectRequests
+	15, // 21: ledgerline.v1.Records.Direct:input_type -> ledgerline.v1.DirectRequests
 	5,  // 22: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
 	7,  // 23: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
 	9,  // 24: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
 	13, // 25: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	16, // 26: ledgerline.v1.Records.Direct:output_type -> ledgerline.v1.DirectReplies
+	17, // 26: ledgerline.v1.Records.Direct:output_type -> ledgerline.v1.DirectReplies
 	22, // [22:27] is the sub-list for method output_type
 	17, // [17:22] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1524,7 +1583,7 @@ func file_api_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

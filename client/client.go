@@ -18,6 +18,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -32,9 +33,7 @@ import (
 const (
 	defaultTimeout = 5 * time.Second
 	defaultSilence = 30 * time.Millisecond
-	// flowWindow is fixed, which spares the pings that gRPC would size it by.
-	flowWindow    = 16 << 20
-	maxReplyBytes = 1 << 30
+	maxReplyBytes  = 1 << 30
 )
 
 // Config says how to reach a cluster.
@@ -52,8 +51,8 @@ type Config struct {
 	TLS *tls.Config
 	// APIKey is the secret that `ledgerline api-key create` printed. It needs TLS.
 	APIKey string
-	// DialOptions apply to every connection.
-	DialOptions []grpc.DialOption
+	// Dialer, if set, makes every connection. It must return a *net.TCPConn.
+	Dialer func(ctx context.Context, address string) (net.Conn, error)
 	// View is for Ledgerline's own nodes, which have a copy of the catalog
 	// already. With it, Dial contacts nobody.
 	View func() *topology.View
@@ -87,6 +86,11 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
+	if config.Dialer == nil {
+		config.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
 	c := &Client{config: config}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.catalog.view.Store(&topology.View{})
@@ -120,19 +124,18 @@ func (c *Client) spawn(f func()) bool {
 	return true
 }
 
-// connect makes a connection that dials when it is first used.
+// connect makes a gRPC connection that dials when it is first used.
 func (c *Client) connect(address string) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(rpc.Credentials(c.config.TLS)),
-		grpc.WithInitialWindowSize(flowWindow),
-		grpc.WithInitialConnWindowSize(flowWindow),
 		grpc.WithDisableRetry(),
+		grpc.WithContextDialer(c.config.Dialer),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 	}
 	if c.config.APIKey != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(c.config.APIKey)))
 	}
-	return grpc.NewClient("passthrough:///"+address, append(options, c.config.DialOptions...)...)
+	return grpc.NewClient("passthrough:///"+address, options...)
 }
 
 // deadline returns when a call that begins now must end.

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -66,9 +69,9 @@ func newFake(t testing.TB) *fake {
 			t.Fatal(err)
 		}
 		server := grpc.NewServer(grpc.ForceServerCodecV2(rpc.Codec{}), grpc.WaitForHandlers(true))
-		api.RegisterRecordsServer(server, fakeNode{fake: f, id: id})
 		api.RegisterAdminServer(server, fakeNode{fake: f, id: id})
-		go server.Serve(listener)
+		life, end := context.WithCancel(context.Background())
+		go server.Serve(sorter{listener, fakeNode{fake: f, id: id}, life, end})
 		t.Cleanup(server.Stop)
 		f.servers[id] = server
 		f.catalog.Nodes = append(f.catalog.Nodes, &api.Node{Id: id, Name: fmt.Sprint("n", id), Address: listener.Addr().String()})
@@ -148,38 +151,64 @@ func refusal(code api.Error_Code, logged bool) *api.DirectReply {
 }
 
 type fakeNode struct {
-	api.UnimplementedRecordsServer
 	api.UnimplementedAdminServer
 	*fake
 	id uint32
 }
 
-func (n fakeNode) Direct(stream api.Records_DirectServer) error {
+// sorter serves a listener's framed connections until it is closed, and passes on the others.
+type sorter struct {
+	net.Listener
+	node fakeNode
+	life context.Context
+	end  context.CancelFunc
+}
+
+func (s sorter) Accept() (net.Conn, error) {
 	for {
-		in, err := stream.Recv()
+		conn, err := s.Listener.Accept()
 		if err != nil {
-			return err
+			s.end()
+			return nil, err
 		}
-		var out api.DirectReplies
+		first := make([]byte, 1)
+		if _, err := conn.Read(first); err == nil && first[0] != framed.FromClient {
+			return rewound{conn, io.MultiReader(bytes.NewReader(first), conn)}, nil
+		}
+		session, _, _ := framed.Accept(s.life, conn, nil)
+		go s.node.serve(session)
+	}
+}
+
+type rewound struct {
+	net.Conn
+	io.Reader
+}
+
+func (r rewound) Read(into []byte) (int, error) { return r.Reader.Read(into) }
+
+func (n fakeNode) serve(conn *framed.Conn) {
+	if conn.ReceiveGreeting(&api.DirectHello{}) != nil || conn.SendGreeting(&api.DirectReply{}) != nil {
+		return
+	}
+	for out := rpc.NewOutbox(); conn.Drain(out) == nil; {
+		req, reply := &api.DirectRequest{}, &api.DirectReply{}
+		if message, err := conn.Receive(maxRequestBytes + 1024); err != nil || req.UnmarshalVT(message) != nil {
+			return
+		}
 		n.with(func() {
-			for _, req := range in.Requests {
-				reply := &api.DirectReply{}
-				if req.Shard != 0 && !n.forget {
-					n.seen = append(n.seen, seen{n.id, req})
-				}
-				if n.frozen[n.id] {
-					continue
-				}
-				if req.Shard != 0 {
-					reply = n.answer(n.id, req)
-				}
-				if reply != nil {
-					reply.Id, out.Replies = req.Id, append(out.Replies, reply)
-				}
+			if req.Shard != 0 && !n.forget {
+				n.seen = append(n.seen, seen{n.id, req})
+			}
+			if n.frozen[n.id] {
+				reply = nil
+			} else if req.Shard != 0 {
+				reply = n.answer(n.id, req)
 			}
 		})
-		if len(out.Replies) > 0 {
-			stream.Send(&out)
+		if reply != nil {
+			reply.Id = req.Id
+			framed.Put(out, reply.SizeVT(), func(message []byte) { reply.MarshalToSizedBufferVT(message) })
 		}
 	}
 }

@@ -3,14 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
-
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
@@ -65,6 +64,7 @@ type link struct {
 	client  *Client
 	node    uint32
 	suspect atomic.Bool
+	open    atomic.Pointer[stream] // nil until the greetings are over
 
 	mu sync.Mutex
 	// hangUp ends the stream, and is nil while there is none.
@@ -72,14 +72,19 @@ type link struct {
 	redialAt time.Time
 	waiting  map[uint64]inbox
 	queue    *rpc.Outbox
-	// Requests with ids in (sentID, lastID] have not left the queue.
-	sentID, lastID uint64
+	lastID   uint64
 
 	watchdog *time.Timer
 	watching bool
 	// quietSince is when the node last spoke, or began to owe an answer.
 	quietSince time.Time
 	pinged     bool
+}
+
+// stream is a connection with its own queue, so that a late flush cannot lose the next one's requests.
+type stream struct {
+	conn  *framed.Conn
+	queue *rpc.Outbox
 }
 
 func (c *Client) link(node uint32) *link {
@@ -93,6 +98,7 @@ func (c *Client) link(node uint32) *link {
 
 // send queues a try of a call, and returns its id.
 func (l *link) send(req *api.DirectRequest, events inbox, now time.Time) (uint64, error) {
+	defer l.flush()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.hangUp == nil && !l.dial(now) {
@@ -125,11 +131,20 @@ func (l *link) owes() bool { return len(l.waiting) > 0 || l.pinged }
 func (l *link) enqueue(req *api.DirectRequest) {
 	l.lastID++
 	req.Id = l.lastID
-	putRequest(l.queue, req)
+	// It is serialized at once, so the client holds nothing of its caller's after the call.
+	framed.Put(l.queue, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
+}
+
+// flush writes the queue on the caller's goroutine if it can without waiting.
+func (l *link) flush() {
+	if s := l.open.Load(); s != nil && s.queue.Bytes() > 0 && !s.conn.TryDrain(s.queue) {
+		s.queue.Wake()
+	}
 }
 
 // watch runs on the watchdog, for as long as the node owes an answer.
 func (l *link) watch() {
+	defer l.flush()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.watching = l.hangUp != nil && l.owes(); !l.watching {
@@ -162,8 +177,7 @@ func (l *link) dial(now time.Time) bool {
 		return false
 	}
 	ctx, hangUp := context.WithCancelCause(l.client.life)
-	ctx = metadata.AppendToOutgoingContext(ctx, api.ClusterHeader, api.ClusterName(view.Cluster))
-	if !l.client.spawn(func() { l.fail(node, l.stream(ctx, hangUp, node.Address)) }) {
+	if !l.client.spawn(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, view.Cluster)) }) {
 		hangUp(nil)
 		return false
 	}
@@ -171,76 +185,79 @@ func (l *link) dial(now time.Time) bool {
 	return true
 }
 
-// stream carries requests and replies until something fails, and returns what.
-func (l *link) stream(ctx context.Context, hangUp context.CancelCauseFunc, address string) error {
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	defer hangUp(nil)
-	conn, err := l.client.connect(address)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = conn.Close() }()
-	stream, err := api.NewRecordsClient(conn).Direct(ctx, grpc.ForceCodecV2(directCodec{}))
+// carry runs a stream until something fails, and returns what.
+func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, address string, cluster uint64) error {
+	var pump sync.WaitGroup
+	defer pump.Wait()
+	conn, err := l.client.openFramed(ctx, address, cluster)
 	if err == nil {
-		sender.Go(func() { l.drain(ctx, stream) })
-		err = l.receive(stream)
+		l.open.Store(&stream{conn, l.queue})
+		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
+		err = l.receive(conn)
 	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	hangUp(err)
+	return context.Cause(ctx)
 }
 
-// drain sends all that was queued while it sent the last batch, as the next one.
-func (l *link) drain(ctx context.Context, stream grpc.ClientStream) {
-	for {
-		l.mu.Lock()
-		batch, ok := l.queue.Take()
-		l.sentID = l.lastID
-		l.mu.Unlock()
-		if ok {
-			if stream.SendMsg(batch) != nil {
-				return // The receiver learns why.
-			}
-			continue
-		}
-		select {
-		case <-l.queue.Ready():
-		case <-ctx.Done():
-			return
-		}
+// openFramed makes a framed connection, which is closed when the context ends.
+func (c *Client) openFramed(ctx context.Context, address string, cluster uint64) (*framed.Conn, error) {
+	raw, err := c.config.Dialer(ctx, address)
+	if err != nil {
+		return nil, err
 	}
+	conn := framed.Open(ctx, raw, framed.FromClient, address, c.config.TLS)
+	if err := conn.SendGreeting(&api.DirectHello{Cluster: cluster, ApiKey: c.config.APIKey}); err != nil {
+		return nil, err
+	}
+	var welcome api.DirectReply
+	if err := conn.ReceiveGreeting(&welcome); err != nil {
+		return nil, err
+	}
+	if welcome.Error != nil {
+		return nil, welcome.Error
+	}
+	return conn, nil
 }
 
-func (l *link) receive(stream grpc.ClientStream) error {
-	var (
-		in    api.DirectReplies
-		calls []inbox
-	)
+func (l *link) receive(conn *framed.Conn) error {
 	for {
-		if err := stream.RecvMsg(&in); err != nil {
+		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
+		message, err := conn.Receive(maxReplyBytes)
+		if err != nil {
 			return err
 		}
+		reply := &api.DirectReply{}
+		if err := reply.UnmarshalVTUnsafe(message); err != nil {
+			return err
+		}
+		clipRecords(reply)
 		now := time.Now()
 		l.mu.Lock()
 		l.quietSince, l.pinged = now, false
 		if l.suspect.Load() {
 			l.suspect.Store(false)
 		}
-		for _, reply := range in.Replies {
-			calls = append(calls, l.waiting[reply.Id])
-			delete(l.waiting, reply.Id)
-		}
+		events := l.waiting[reply.Id]
+		delete(l.waiting, reply.Id)
 		l.mu.Unlock()
-		for i, events := range calls {
-			if events != nil {
-				events <- event{link: l, reply: in.Replies[i]}
-			}
+		if events != nil {
+			events <- event{link: l, reply: reply}
 		}
-		clear(in.Replies)
-		clear(calls)
-		in.Replies, calls = in.Replies[:0], calls[:0]
+	}
+}
+
+// clipRecords keeps an append to one record from running into what follows it.
+func clipRecords(reply *api.DirectReply) {
+	switch {
+	case reply.Write != nil:
+		reply.Write.Record = slices.Clip(reply.Write.Record)
+	case reply.Get != nil:
+		reply.Get.Record = slices.Clip(reply.Get.Record)
+	}
+	for _, records := range [...][][]byte{reply.Query.GetRecords(), reply.Scan.GetRecords()} {
+		for i := range records {
+			records[i] = slices.Clip(records[i])
+		}
 	}
 }
 
@@ -254,13 +271,12 @@ func (l *link) fail(node *api.Node, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.suspect.Store(true)
-	// A node checks credentials and the cluster before it reads any request.
-	refused := err.Code == api.Error_UNAUTHENTICATED || err.Code == api.Error_FORBIDDEN
-	for id, events := range l.waiting {
-		events <- event{link: l, lost: err, received: id <= l.sentID && !refused}
+	greeted := l.open.Swap(nil) != nil // Until then, no request is sent.
+	for _, events := range l.waiting {
+		events <- event{link: l, lost: err, received: greeted}
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
 	l.pinged = false
-	l.queue.Discard()
+	l.queue = rpc.NewOutbox()
 }

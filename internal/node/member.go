@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -170,7 +169,6 @@ func (n *node) dialSelf(ctx context.Context, h *host.Host) (*client.Client, erro
 		return n.dialer.Dial(ctx, address)
 	}
 	return client.Dial(ctx, client.Config{
-		Addresses: []string{self.Address}, View: h.View, TLS: n.dialer.TLS,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)},
+		Addresses: []string{self.Address}, View: h.View, TLS: n.dialer.TLS, Dialer: dial,
 	})
 }

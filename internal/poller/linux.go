@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -180,18 +181,21 @@ func (c *Conn) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-// TryWrite writes without waiting, and returns how much the kernel took. Until
-// the connection is served it may wait, so write no more than fits a new socket.
+// TryWrite writes without waiting, and returns how much the kernel took.
 func (c *Conn) TryWrite(data []byte) (int, error) {
 	if c.fd < 0 {
-		return c.Conn.Write(data)
+		return tryWrite(c.Conn, data, write)
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.closed {
 		return 0, net.ErrClosed
 	}
-	n, errno := quietCall(unix.SYS_WRITE, uintptr(c.fd), data)
+	return write(uintptr(c.fd), data)
+}
+
+func write(fd uintptr, data []byte) (int, error) {
+	n, errno := quietCall(unix.SYS_WRITE, fd, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return 0, os.NewSyscallError("write", errno)
 	}
@@ -202,7 +206,12 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 // closed, it may watch another for a moment, which does no harm.
 func (c *Conn) AwaitRoom() {
 	const timeoutMs = 50
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLOUT}}, timeoutMs)
+	await := func(fd uintptr) { _, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, timeoutMs) }
+	if c.fd >= 0 {
+		await(uintptr(c.fd))
+	} else if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(await)
+	}
 }
 
 // A system call that may block wakes the runtime's monitor thread, which on a

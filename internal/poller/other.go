@@ -54,18 +54,14 @@ func (c *Conn) Read(into []byte) (int, error) {
 }
 
 // TryWrite writes without waiting, and returns how much the kernel took.
-func (c *Conn) TryWrite(data []byte) (n int, err error) {
-	raw, err := c.Conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	closed := raw.Write(func(fd uintptr) bool {
-		if n, err = syscall.Write(int(fd), data); errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR) {
+func (c *Conn) TryWrite(data []byte) (int, error) {
+	return tryWrite(c.Conn, data, func(fd uintptr, data []byte) (int, error) {
+		n, err := syscall.Write(int(fd), data)
+		if errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR) {
 			err = nil
 		}
-		return true
+		return max(n, 0), err
 	})
-	return max(n, 0), errors.Join(closed, err)
 }
 
 // AwaitRoom returns when TryWrite is worth another try.

@@ -8,11 +8,27 @@
 // That is done on Linux. Elsewhere each socket has a goroutine, as usual.
 package poller
 
-import "net"
+import (
+	"errors"
+	"net"
+	"syscall"
+)
 
 // ErrDrained is what reading a served Conn gives when nothing more has come. It
 // is temporary, so TLS and buffered readers on top can be read again later.
 var ErrDrained net.Error = drained{}
+
+// tryWrite calls write once, on a socket that the runtime watches.
+func tryWrite(conn net.Conn, data []byte, write func(fd uintptr, data []byte) (int, error)) (n int, err error) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	if closed := raw.Control(func(fd uintptr) { n, err = write(fd, data) }); closed != nil {
+		return 0, errors.Join(net.ErrClosed, closed)
+	}
+	return n, err
+}
 
 type drained struct{}
 

@@ -1,8 +1,8 @@
 // Package server answers a node's two ports: gRPC for clients and for other
 // nodes, and HTTP.
 //
-// It decides nothing about records. Records.Direct hands requests to the host,
-// the other data calls go through the node's own client, and Admin asks the
+// It decides nothing about records. A session hands requests to the host, the
+// other data calls go through the node's own client, and Admin asks the
 // catalog. The ports are open from the start, so that a blank node can be found;
 // until Attach, all else is "unavailable".
 package server
@@ -40,7 +40,7 @@ const (
 	maxConnections = 16384
 	// maxCalls bounds the unary calls and HTTP requests in progress.
 	maxCalls                = 16384
-	maxSessions             = 8192 // Direct streams
+	maxSessions             = 8192 // Direct streams and framed connections
 	maxStreamsPerConnection = 4096
 	maxRequestBytes         = 8 << 20
 	// flowWindow is fixed, which spares the pings that gRPC would size it by.
@@ -86,6 +86,10 @@ type Server struct {
 	calls    atomic.Int64
 	sessions atomic.Int64
 
+	// life ends the framed sessions.
+	life context.Context
+	end  context.CancelFunc
+
 	grpc   *grpc.Server
 	http   *http.Server
 	health *health.Server
@@ -94,6 +98,7 @@ type Server struct {
 // New returns a server that has no backend yet.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, health: health.NewServer()}
+	s.life, s.end = context.WithCancel(context.Background())
 	s.grpc = grpc.NewServer(
 		grpc.Creds(rpc.Credentials(cfg.TLS)),
 		grpc.ForceServerCodecV2(rpc.Codec{}),
@@ -123,7 +128,7 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit()), connectionLimit())
+	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit(), s.serveGuest), connectionLimit())
 	httpListener = netutil.LimitListener(httpListener, connectionLimit())
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)
@@ -171,6 +176,7 @@ func (s *Server) Stop(ctx context.Context) {
 		time.Sleep(drainPoll)
 	}
 	time.Sleep(drainPoll) // for the last replies to be written
+	s.end()
 	s.grpc.Stop()
 	_ = g.Wait()
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -58,20 +59,12 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 }
 
 // openLink makes a connection for frames, which is closed when the context ends.
-func (d *Dialer) openLink(ctx context.Context, address string) (*link, error) {
+func (d *Dialer) openLink(ctx context.Context, address string) (*framed.Conn, error) {
 	conn, err := d.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	l := newLink(ctx, conn)
-	// This and the greetings fit in any new socket, so they need no flush.
-	_, _ = l.socket.Write([]byte{linkMagic})
-	if d.TLS != nil {
-		config := d.TLS.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-		l.secure(tls.Client(l.socket, config))
-	}
-	return l, nil
+	return framed.Open(ctx, conn, framed.FromNode, address, d.TLS), nil
 }
 
 // openTunnel cannot read too far: a node says nothing until it is spoken to.

@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerline/ledgerline/internal/framed"
 )
 
 // firstByteTimeout bounds how long a connection may be open without saying what it is for.
@@ -15,11 +18,12 @@ const firstByteTimeout = 10 * time.Second
 
 // Divert takes a listener's connections for frames, and returns a listener of
 // the others. With TLS settings, frames are taken only from a node's certificate.
+// A client's framed connection is given to guests, and closed when that returns.
 //
 // It holds at most limit connections, not counting those that it has passed on.
 // One that nobody accepts in time is closed, so that clients cannot keep nodes out.
-func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int) net.Listener {
-	d := &diverter{Listener: l, t: t, serving: serving, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
+func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, guests func(*Guest)) net.Listener {
+	d := &diverter{Listener: l, t: t, serving: serving, guests: guests, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
 	d.open, d.close = context.WithCancel(t.ctx)
 	t.spawn(d.acceptAll)
 	return d
@@ -29,6 +33,7 @@ type diverter struct {
 	net.Listener
 	t       *Transport
 	serving *tls.Config
+	guests  func(*Guest)
 	others  chan arrival
 	held    *semaphore.Weighted
 	open    context.Context
@@ -71,14 +76,21 @@ func (d *diverter) acceptAll() {
 }
 
 func (d *diverter) sort(conn net.Conn) {
-	defer d.held.Release(1)
+	release := sync.OnceFunc(func() { d.held.Release(1) })
+	defer release()
 	defer context.AfterFunc(d.t.ctx, func() { _ = conn.Close() })()
 	first := make([]byte, 1)
 	_ = conn.SetDeadline(time.Now().Add(firstByteTimeout))
-	_, err := io.ReadFull(conn, first)
-	if err == nil && first[0] == linkMagic {
+	switch _, err := io.ReadFull(conn, first); {
+	case err != nil:
+	case first[0] == framed.FromNode:
 		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.serve(conn, d.serving))
-	} else if err == nil && conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}) {
+	case first[0] == framed.FromClient:
+		d.t.serveGuest(conn, d.serving, func(g *Guest) {
+			release()
+			d.guests(g)
+		})
+	case conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}):
 		return
 	}
 	_ = conn.Close()

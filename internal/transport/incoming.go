@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -15,33 +16,29 @@ import (
 func (t *Transport) serve(raw net.Conn, serving *tls.Config) (err error) {
 	life, hangUp := context.WithCancelCause(t.ctx)
 	defer func() { hangUp(err) }()
-	l := newLink(life, raw)
-	if serving != nil {
-		secured := tls.Server(l.socket, serving)
-		if err := secured.Handshake(); err != nil {
-			return err
-		}
-		if state := secured.ConnectionState(); certs.RoleOf(&state) != certs.Node {
-			return errors.New("it has no node's certificate")
-		}
-		l.secure(secured)
+	l, state, err := framed.Accept(life, raw, serving)
+	if err != nil {
+		return err
+	}
+	if serving != nil && certs.RoleOf(state) != certs.Node {
+		return errors.New("it has no node's certificate")
 	}
 	var hello wire.Hello
-	if err := l.receiveGreeting(&hello); err != nil {
+	if err := l.ReceiveGreeting(&hello); err != nil {
 		return err
 	}
 	c := t.newConnection(life, hangUp, l)
 	if !t.accepts(&hello) {
-		return l.sendGreeting(&wire.Welcome{Identity: t.Identity()})
+		return l.SendGreeting(&wire.Welcome{Identity: t.Identity()})
 	}
 	p := t.peer(hello.From.Node.Id)
 	p.offered.Store(c)
 	defer p.offered.CompareAndSwap(c, nil)
 	p.learn(hello.From.Node)
-	if err := errors.Join(l.sendGreeting(&wire.Welcome{Identity: t.Identity(), Accepted: true}), raw.SetDeadline(time.Time{})); err != nil {
+	if err := errors.Join(l.SendGreeting(&wire.Welcome{Identity: t.Identity(), Accepted: true}), raw.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
-	wait, err := t.poller.Serve(l.socket.Conn, p.receiver(c))
+	wait, err := t.poller.Serve(l.Socket(), p.receiver(c))
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -139,7 +140,7 @@ func (p *peer) dial() (_ *connection, err error) {
 		return nil, err
 	}
 	c := p.t.newConnection(life, hangUp, l)
-	wait, err := p.t.poller.Serve(l.socket.Conn, p.receiver(c))
+	wait, err := p.t.poller.Serve(l.Socket(), p.receiver(c))
 	if err == nil && !p.t.spawn(func() { hangUp(wait(life)) }) {
 		err = wait(life) // The transport is closing.
 	}
@@ -147,13 +148,13 @@ func (p *peer) dial() (_ *connection, err error) {
 }
 
 // greet makes sure that the store at the other end is the one that was meant.
-func (p *peer) greet(l *link, node *api.Node) error {
+func (p *peer) greet(l *framed.Conn, node *api.Node) error {
 	self := p.t.Identity()
-	if err := l.sendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
+	if err := l.SendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
 		return err
 	}
 	var welcome wire.Welcome
-	if err := l.receiveGreeting(&welcome); err != nil {
+	if err := l.ReceiveGreeting(&welcome); err != nil {
 		return err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()
@@ -179,7 +180,7 @@ func (p *peer) pump(c *connection) error {
 	idle := time.NewTicker(idleTimeout)
 	defer idle.Stop()
 	for {
-		if err := c.writeAll(p.outbox); err != nil {
+		if err := c.Drain(p.outbox); err != nil {
 			return err
 		}
 		select {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
@@ -50,17 +51,15 @@ func (p *peer) send(frame []byte) {
 	if p.outbox.Bytes() >= maxQueuedBytes {
 		return
 	}
-	p.outbox.PutQuietly(lengthBytes+len(frame), func(piece []byte) { putMessage(piece, frame) })
+	framed.Put(p.outbox, len(frame), func(message []byte) { copy(message, frame) })
 	if p.unflushed.CompareAndSwap(false, true) {
-		p.t.unflushed.Lock()
-		p.t.unflushed.peers = append(p.t.unflushed.peers, p)
-		p.t.unflushed.Unlock()
+		p.t.flushSoon(p)
 	}
 }
 
 func (p *peer) flush() {
 	p.unflushed.Store(false)
-	if c := p.current.Load(); c != nil && c.tryWrite(p.outbox) {
+	if c := p.current.Load(); c != nil && c.TryDrain(p.outbox) {
 		return
 	}
 	p.outbox.Wake()

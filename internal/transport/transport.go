@@ -48,7 +48,7 @@ type Transport struct {
 	poller    *poller.Poller
 	unflushed struct {
 		sync.Mutex
-		peers []*peer
+		all []flusher
 	}
 
 	ctx     context.Context
@@ -97,12 +97,21 @@ func (t *Transport) Send(to uint32, frame []byte) { t.peer(to).send(frame) }
 // Flush sends what is queued, and never blocks.
 func (t *Transport) Flush() {
 	t.unflushed.Lock()
-	peers := t.unflushed.peers
-	t.unflushed.peers = nil
+	all := t.unflushed.all
+	t.unflushed.all = nil
 	t.unflushed.Unlock()
-	for _, p := range peers {
-		p.flush()
+	for _, f := range all {
+		f.flush()
 	}
+}
+
+// A flusher is a peer or a guest.
+type flusher interface{ flush() }
+
+func (t *Transport) flushSoon(f flusher) {
+	t.unflushed.Lock()
+	defer t.unflushed.Unlock()
+	t.unflushed.all = append(t.unflushed.all, f)
 }
 
 // Poll gives the host the frames that have arrived, and never blocks.

@@ -87,7 +87,7 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 	if cluster != 0 {
 		e.Attach(e)
 	}
-	e.Divert(l, nil, connectionLimit)
+	e.Divert(l, nil, connectionLimit, nil)
 	stopping, stopped := make(chan struct{}), make(chan struct{})
 	go func() { // It stands in for the node's loop.
 		defer close(stopped)
@@ -250,7 +250,7 @@ func TestTheQueueIsBounded(t *testing.T) {
 	frame := make([]byte, 1<<20)
 	for range 4 * maxQueuedBytes / len(frame) {
 		a.Send(2, frame)
-		if queued := a.peer(2).outbox.Bytes(); queued > maxQueuedBytes+lengthBytes+len(frame) {
+		if queued := a.peer(2).outbox.Bytes(); queued > maxQueuedBytes+4+len(frame) {
 			t.Fatalf("%d bytes are queued", queued)
 		}
 	}

@@ -1,4 +1,4 @@
-package transport
+package framed
 
 import (
 	"sync"

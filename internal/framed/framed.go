@@ -1,0 +1,201 @@
+// Package framed is a connection that carries whole messages, each after its
+// length in four bytes. Nodes speak it to each other, and the Go client to nodes.
+//
+// It can be read by a poller and written from a lane, for neither ever has to
+// wait. That is what it has over a gRPC stream, which costs each message two
+// goroutines' wake-ups at each end (journal/wake-ups.md).
+//
+// It shares the gRPC port, and differs in its first byte. TLS, if any, begins
+// after that byte. Then come a greeting each way, and the messages.
+package framed
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/ledgerline/ledgerline/internal/poller"
+	"github.com/ledgerline/ledgerline/internal/rpc"
+)
+
+// The first byte says who is calling.
+const (
+	FromNode   = 'L'
+	FromClient = 'D'
+)
+
+const (
+	lengthBytes      = 4
+	maxGreetingBytes = 64 << 10
+	// A node may have thousands of these.
+	readBufferBytes = 16 << 10
+	// maxEagerBytes bounds what TryDrain writes.
+	maxEagerBytes = 64 << 10
+)
+
+// Conn is one end of a connection. It has one reader, and any number of writers.
+type Conn struct {
+	// Writing, unless nil, is called before each batch from an outbox.
+	Writing func()
+
+	socket *socket
+	conn   net.Conn // the socket, or TLS over it
+	reader *bufio.Reader
+	// The message that is coming in, and how much of it has.
+	message []byte
+	read    int
+	// Batches leave an outbox and are written under this lock, which keeps them in order.
+	draining sync.Mutex
+}
+
+func wrap(ctx context.Context, raw net.Conn) *Conn {
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	s := &socket{Conn: poller.Wrap(raw)}
+	return &Conn{socket: s, conn: s, reader: bufio.NewReaderSize(s, readBufferBytes)}
+}
+
+// Open begins a connection that was dialled. It is closed when the context ends.
+func Open(ctx context.Context, raw net.Conn, from byte, address string, config *tls.Config) *Conn {
+	c := wrap(ctx, raw)
+	_, _ = c.socket.Write([]byte{from}) // An error shows in the greetings.
+	if config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		c.secure(tls.Client(c.socket, config))
+	}
+	return c
+}
+
+// Accept begins a connection whose first byte has been read. It is closed when
+// the context ends. Without TLS, the state is nil.
+func Accept(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, *tls.ConnectionState, error) {
+	c := wrap(ctx, raw)
+	if config == nil {
+		return c, nil, nil
+	}
+	secured := tls.Server(c.socket, config)
+	c.secure(secured)
+	err := secured.Handshake()
+	return c, new(secured.ConnectionState()), err
+}
+
+func (c *Conn) secure(conn *tls.Conn) {
+	c.conn = conn
+	c.reader.Reset(conn)
+}
+
+// Socket is for a poller to serve, once the greetings are over.
+func (c *Conn) Socket() *poller.Conn { return c.socket.Conn }
+
+// Receive returns a message in memory of its own. After an error it goes on where it was.
+func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
+	if c.message == nil {
+		header, err := c.reader.Peek(lengthBytes)
+		if err != nil {
+			return nil, err
+		}
+		size := binary.BigEndian.Uint32(header)
+		if size > maxBytes {
+			return nil, fmt.Errorf("a message of %d bytes is too long", size)
+		}
+		_, _ = c.reader.Discard(lengthBytes) // They are in the buffer.
+		c.message, c.read = make([]byte, size), 0
+	}
+	n, err := io.ReadFull(c.reader, c.message[c.read:])
+	if c.read += n; err != nil {
+		return nil, err
+	}
+	message := c.message
+	c.message = nil
+	return message, nil
+}
+
+// Send writes a short message, ahead of any outbox.
+func (c *Conn) Send(message []byte) error {
+	_, err := c.conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...))
+	return err
+}
+
+// SendGreeting sends a connection's first message, which fits any new socket.
+func (c *Conn) SendGreeting(greeting interface{ MarshalVT() ([]byte, error) }) error {
+	message, err := greeting.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return c.Send(message)
+}
+
+// ReceiveGreeting waits for the other end's.
+func (c *Conn) ReceiveGreeting(greeting interface{ UnmarshalVT([]byte) error }) error {
+	message, err := c.Receive(maxGreetingBytes)
+	if err != nil {
+		return err
+	}
+	return greeting.UnmarshalVT(message)
+}
+
+// Put queues a message, all of which fill must write. It wakes nobody.
+func Put(outbox *rpc.Outbox, size int, fill func(message []byte)) {
+	outbox.PutQuietly(lengthBytes+size, func(piece []byte) {
+		binary.BigEndian.PutUint32(piece, uint32(size))
+		fill(piece[lengthBytes:])
+	})
+}
+
+// TryDrain never blocks. It reports whether all that was queued is with the
+// kernel. If not, the caller wakes the outbox, and Pump does the rest.
+func (c *Conn) TryDrain(outbox *rpc.Outbox) bool {
+	if outbox.Bytes() > maxEagerBytes || !c.draining.TryLock() {
+		return false
+	}
+	defer c.draining.Unlock()
+	return !c.socket.behind() && c.writeBatch(outbox) == nil && !c.socket.behind() && outbox.Bytes() == 0
+}
+
+// Drain returns once all that was queued is with the kernel.
+func (c *Conn) Drain(outbox *rpc.Outbox) error {
+	c.draining.Lock()
+	defer c.draining.Unlock()
+	for {
+		if err := c.socket.flush(); err != nil || outbox.Bytes() == 0 {
+			return err
+		}
+		if err := c.writeBatch(outbox); err != nil {
+			return err
+		}
+	}
+}
+
+// Pump drains an outbox whenever it is woken, until that fails or the context ends.
+func (c *Conn) Pump(ctx context.Context, outbox *rpc.Outbox) error {
+	for {
+		if err := c.Drain(outbox); err != nil {
+			return err
+		}
+		select {
+		case <-outbox.Ready():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *Conn) writeBatch(outbox *rpc.Outbox) error {
+	batch, ok := outbox.Take()
+	if !ok {
+		return nil
+	}
+	defer batch.Free()
+	if c.Writing != nil {
+		c.Writing()
+	}
+	_, err := c.conn.Write(batch.Bytes())
+	return err
+}

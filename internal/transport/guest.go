@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/rpc"
+)
+
+// Guest is a client's framed connection. The node's loop reads and writes it along with the links.
+type Guest struct {
+	*framed.Conn
+	// TLS is nil on a plain connection.
+	TLS    *tls.ConnectionState
+	Outbox *rpc.Outbox
+
+	t         *Transport
+	raw       net.Conn
+	unflushed atomic.Bool
+}
+
+func (t *Transport) serveGuest(raw net.Conn, serving *tls.Config, host func(*Guest)) {
+	life, hangUp := context.WithCancel(t.ctx)
+	defer hangUp()
+	if conn, state, err := framed.Accept(life, raw, serving); err == nil {
+		host(&Guest{Conn: conn, TLS: state, Outbox: rpc.NewOutbox(), t: t, raw: raw})
+	}
+}
+
+// Serve follows the greetings. It has the loop call receive, which must not block, for
+// each message, until that or the connection fails or the context ends.
+func (g *Guest) Serve(ctx context.Context, maxBytes uint32, receive func([]byte) error) error {
+	if err := g.raw.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	wait, err := g.t.poller.Serve(g.Socket(), func() error {
+		for {
+			message, err := g.Receive(maxBytes)
+			if err == nil {
+				err = receive(message)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	var pump sync.WaitGroup
+	defer pump.Wait()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer context.AfterFunc(g.t.ctx, end)()
+	pump.Go(func() {
+		_ = g.Pump(ctx, g.Outbox) // Whatever failed, the client sends again what is unanswered.
+		end()
+	})
+	return wait(ctx)
+}
+
+// Put queues a message for the next Flush.
+func (g *Guest) Put(size int, fill func(message []byte)) {
+	framed.Put(g.Outbox, size, fill)
+	if g.unflushed.CompareAndSwap(false, true) {
+		g.t.flushSoon(g)
+	}
+}
+
+func (g *Guest) flush() {
+	if g.unflushed.Store(false); !g.TryDrain(g.Outbox) {
+		g.Outbox.Wake()
+	}
+}

@@ -38,7 +38,7 @@ func TestSessionNamesOnlyWhatItMust(t *testing.T) {
 		_, err := s.Table("t").Put(t.Context(), Fields{"id": 1})
 		wantError(t, err, nil)
 	}
-	ofOtherTable, latest := token.Encode(fakeCluster, 2, 9, 1), token.Encode(fakeCluster, fakeTable, 2, lsn)
+	ofOtherTable, latest := token.Encode(fakeCluster, 2, 9, 1), token.Encode(fakeCluster, fakeTable, 2, 3)
 	wantError(t, s.Add(ofOtherTable), nil)
 	wantError(t, s.Add(token.Encode(fakeCluster, fakeTable, 2, 1)), nil)
 	wantTokens(latest)

@@ -47,8 +47,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				os.Exit(1)
 			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
-			// With a single thread, a compaction would hold up every request for a time slice.
-			runtime.GOMAXPROCS(max(cores, cfg.Lanes+2))
+			// The lanes, the loop and the syncer keep their threads while they wait. With none
+			// to spare, a compaction would hold up every request for a time slice.
+			runtime.GOMAXPROCS(max(cores, cfg.Lanes+4))
 			warm := budget.UseHugePages(cfg.MemoryBytes)
 			budget.PaceCollector(cfg.MemoryBytes)
 			go warm(cmd.Context()) // It ends with the process.

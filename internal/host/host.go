@@ -172,24 +172,26 @@ func (h *Host) Receive(from uint32, data []byte) error {
 	return nil
 }
 
-// distribute posts envelopes to their lanes, one post for each lane.
+// distribute posts envelopes to their lanes, at most two posts for each lane.
 func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 	left := h.answerConfirms(from, envelopes)
 	for _, p := range h.ports {
-		if !slices.ContainsFunc(left, p.takes) {
-			continue
+		urgent, plain := false, false
+		for _, e := range left {
+			if p.takes(e) {
+				urgent, plain = urgent || isUrgent(e), plain || !isUrgent(e)
+			}
 		}
-		if p.lane.Backlog() > maxBacklog {
+		if (urgent || plain) && p.lane.Backlog() > maxBacklog {
 			h.dropped.Add(1)
 			continue
 		}
-		p.lane.Post(func() {
-			for _, e := range left {
-				if p.takes(e) {
-					p.receive(from, e)
-				}
-			}
-		})
+		if urgent {
+			p.lane.Hurry(func() { p.receiveAll(from, left, true) })
+		}
+		if plain {
+			p.lane.Post(func() { p.receiveAll(from, left, false) })
+		}
 	}
 }
 
@@ -230,10 +232,15 @@ func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
 		respond(reply)
 	})
 	w.admission.open.Add(1)
-	w.lane.Post(func() {
+	serve := func() {
 		w.lane.Foreground()
 		w.replicas.Serve(id, r)
-	})
+	}
+	if isLookup(req) {
+		w.lane.Hurry(serve)
+	} else {
+		w.lane.Post(serve)
+	}
 }
 
 // Call sends a request to a shard's leader, wherever it is. Done must not block.

@@ -31,8 +31,13 @@ type keeper struct {
 }
 
 func newKeeper(h *Host) *keeper {
-	return &keeper{port: newPort(h, func() {}), logs: h.cfg.Logs.NewWriter()}
+	k := &keeper{logs: h.cfg.Logs.NewWriter()}
+	k.port = newPort(h, k)
+	return k
 }
+
+func (k *keeper) FlushUrgent() { k.flush() }
+func (k *keeper) Flush()       { k.flush() }
 
 func (k *keeper) recover(log *raftlog.Log) {
 	k.logs.Adopt(log)

@@ -47,13 +47,9 @@ type outbox struct {
 	frame []byte
 }
 
-// newPort makes a port whose turns end with finish, and then the sending of what is left.
-func newPort(h *Host, finish func()) *port {
+func newPort(h *Host, owner lane.Owner) *port {
 	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, outboxes: map[uint32]*outbox{}}
-	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, func() {
-		finish()
-		p.flush()
-	})
+	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, owner)
 	p.router = route.New(p.lane, p, cmp.Or(h.cfg.CourierAbove, route.DefaultCourierAbove))
 	h.ports = append(h.ports, p)
 	return p
@@ -122,7 +118,37 @@ func (p *port) flush() {
 	}
 }
 
+// isUrgent reports whether an envelope is a step of a lookup.
+func isUrgent(e *wire.Envelope) bool {
+	switch body := e.Body.(type) {
+	case *wire.Envelope_Request:
+		return isLookup(body.Request)
+	case *wire.Envelope_Reply:
+		return body.Reply.GetRead() != nil || body.Reply.GetQuery() != nil || body.Reply.GetBucket() != nil
+	}
+	return e.GetConfirm() != nil
+}
+
+func isLookup(req *wire.Request) bool {
+	switch req.Op.(type) {
+	case *wire.Request_Query, *wire.Request_Get, *wire.Request_Read, *wire.Request_Bucket, *wire.Request_Relay:
+		return true
+	}
+	return false
+}
+
 func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e) == p }
+
+func (p *port) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) {
+	for _, e := range envelopes {
+		if p.takes(e) && isUrgent(e) == urgent {
+			p.receive(from, e)
+			if !urgent {
+				p.lane.Yield()
+			}
+		}
+	}
+}
 
 func (p *port) receive(from uint32, e *wire.Envelope) {
 	switch {

@@ -33,12 +33,7 @@ func newWorker(h *Host) *worker {
 	w := &worker{}
 	w.status.Store(&status{})
 	w.admission.init(h.cfg.ShedAfter)
-	w.port = newPort(h, func() {
-		// Lookups first: what they send does not wait for the turn's writes.
-		w.replicas.StartConfirms()
-		w.flush()
-		w.replicas.Flush()
-	})
+	w.port = newPort(h, w)
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
@@ -58,6 +53,17 @@ func newWorker(h *Host) *worker {
 		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver(), started})
 	})
 	return w
+}
+
+func (w *worker) FlushUrgent() {
+	w.replicas.StartConfirms()
+	w.flush()
+}
+
+func (w *worker) Flush() {
+	w.replicas.StartConfirms()
+	w.replicas.Flush()
+	w.flush()
 }
 
 func (w *worker) setView(view *topology.View) {

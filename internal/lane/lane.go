@@ -4,16 +4,22 @@
 // lane works in turns: it runs everything that was posted, then the timers that
 // are due, then its owner's flush, which sends and stores what the turn produced.
 // So the busier a lane is, the larger its batches grow, with no delay added to
-// an idle one. Code on a lane needs no locks, and is deterministic given the
+// an idle one. Lookups do not wait for a long turn: they are urgent, and the lane
+// yields to them between its other events.
+//
+// Code on a lane needs no locks, and is deterministic given the
 // order of posts and the clock.
 package lane
 
 import (
 	"container/heap"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/bell"
 )
 
 // Clock tells the time.
@@ -24,37 +30,75 @@ type Clock interface {
 	Wall() time.Time
 }
 
-// Lane is one event loop. Only Post, Backlog and Delay may be called from outside it.
+// Lane is one event loop. Only Post, Hurry, Backlog and Delay may be called from outside it.
 type Lane struct {
 	Clock
 	rand    *rand.Rand
 	offload func(work func())
-	flush   func()
+	owner   Owner
 
-	inbox struct {
-		sync.Mutex
-		events []func()
-		since  time.Duration // when the oldest was posted
-	}
-	loop *Loop
-	// away is set while some goroutine has the lane. The loop then leaves it alone.
+	posted, urgent queue
+	loop           *Loop
+	// away is set while some goroutine has the lane. Others then leave it alone.
 	away    atomic.Bool
-	handOff chan struct{}
-	cost    time.Duration // of a turn, lately
+	handOff *bell.Bell
+	// driven is set while the loop's own goroutine has it.
+	driven    bool
+	cost      time.Duration // of a turn, lately
+	yieldAt   time.Duration
+	nextTimer atomic.Int64
 
-	backlog atomic.Int64
-
-	spare  []func()
 	timers timers
 	timerN uint64
 	pacer
 	delays
 }
 
-// NewLane adds a lane. Offload must run work without holding up its caller's
-// turn for long, and flush ends every turn.
-func (p *Loop) NewLane(seed uint64, offload func(work func()), flush func()) *Lane {
-	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, flush: flush}
+// Owner sends and stores what a lane's events have produced.
+type Owner interface {
+	// FlushUrgent follows urgent events, and Flush ends every turn.
+	FlushUrgent()
+	Flush()
+}
+
+// queue is events that any goroutine may add to.
+type queue struct {
+	mu     sync.Mutex
+	events []func()
+	since  time.Duration // when the oldest was added
+	// length counts those that have been taken too, until they have run.
+	length atomic.Int64
+	spare  []func()
+}
+
+func (q *queue) add(f func(), clock Clock) (first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if first = len(q.events) == 0; first {
+		q.since = clock.Now()
+	}
+	q.events = append(q.events, f)
+	q.length.Add(1)
+	return first
+}
+
+func (q *queue) take() (events []func(), since time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	events, q.events = q.events, q.spare
+	return events, q.since
+}
+
+func (q *queue) done(events []func()) {
+	q.length.Add(-int64(len(events)))
+	clear(events)
+	q.spare = events[:0]
+}
+
+// NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
+func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
+	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner, handOff: bell.New()}
+	l.nextTimer.Store(math.MaxInt64)
 	p.lanes = append(p.lanes, l)
 	return l
 }
@@ -70,26 +114,26 @@ func (l *Lane) Jitter(d time.Duration) time.Duration {
 // Post runs f on the lane. It never blocks or refuses: those who post for
 // others bound the queue by looking at Backlog first.
 func (l *Lane) Post(f func()) {
-	l.inbox.Lock()
-	first := len(l.inbox.events) == 0
-	if first {
-		l.inbox.since = l.Now()
+	if l.posted.add(f, l.Clock) {
+		l.loop.rouse()
 	}
-	l.inbox.events = append(l.inbox.events, f)
-	l.backlog.Add(1)
-	l.inbox.Unlock()
-	if first {
+}
+
+// Hurry is Post for what may overtake other events, and run in the middle of a turn.
+func (l *Lane) Hurry(f func()) {
+	if l.urgent.add(f, l.Clock) {
 		l.loop.rouse()
 	}
 }
 
 // Backlog returns how many posts have yet to run.
-func (l *Lane) Backlog() int { return int(l.backlog.Load()) }
+func (l *Lane) Backlog() int { return int(l.posted.length.Load() + l.urgent.length.Load()) }
 
 // After runs f on the lane once d has passed, and never in this turn's timers.
 func (l *Lane) After(d time.Duration, f func()) {
 	l.timerN++
 	heap.Push(&l.timers, timer{at: l.Now() + d, order: l.timerN, f: f})
+	l.nextTimer.Store(int64(l.timers[0].at))
 }
 
 // Every runs f at each multiple of the interval. Lanes thus wake together,
@@ -111,27 +155,55 @@ func (l *Lane) Offload(work, done func()) {
 
 // Turn takes one turn, and reports whether there was anything to do.
 func (l *Lane) Turn() bool {
-	l.inbox.Lock()
-	events, since := l.inbox.events, l.inbox.since
-	l.inbox.events = l.spare
-	l.inbox.Unlock()
-
-	worked, now := len(events) > 0, l.Now()
+	worked := l.runUrgent()
+	events, since := l.posted.take()
+	now := l.Now()
+	l.yieldAt = now + slice
 	l.posts.add((now-since)/2, len(events))
 	for _, f := range events {
 		f()
+		l.Yield()
 	}
-	l.backlog.Add(-int64(len(events)))
-	clear(events)
-	l.spare = events[:0]
+	l.posted.done(events)
 
+	worked = worked || len(events) > 0
 	for last := l.timerN; len(l.timers) > 0 && l.timers[0].at <= now && l.timers[0].order <= last; worked = true {
 		heap.Pop(&l.timers).(timer).f()
+		l.Yield()
+	}
+	if l.nextTimer.Store(math.MaxInt64); len(l.timers) > 0 {
+		l.nextTimer.Store(int64(l.timers[0].at))
 	}
 	if worked {
-		l.flush()
+		l.owner.Flush()
 	}
 	return worked
+}
+
+// Yield runs the urgent events, if they have had to wait for a slice. It may be
+// called wherever any event could begin, but not from an urgent one.
+func (l *Lane) Yield() {
+	start := l.Now()
+	if start < l.yieldAt {
+		return
+	}
+	l.loop.interrupt(l)
+	// The rest gets at least half of the time, or a flood of lookups would stop Raft.
+	now := l.Now()
+	l.yieldAt = now + max(slice, now-start)
+}
+
+func (l *Lane) runUrgent() bool {
+	if l.urgent.length.Load() == 0 {
+		return false
+	}
+	events, _ := l.urgent.take()
+	for _, f := range events {
+		f()
+	}
+	l.urgent.done(events)
+	l.owner.FlushUrgent()
+	return true
 }
 
 type timer struct {

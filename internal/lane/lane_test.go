@@ -20,7 +20,7 @@ type diary struct {
 
 func newDiary() *diary {
 	d := &diary{}
-	d.Lane = NewLoop(&d.clock).NewLane(1, func(work func()) { work() }, d.note("flush"))
+	d.Lane = NewLoop(&d.clock).NewLane(1, func(work func()) { work() }, flusher(d.note("flush")))
 	return d
 }
 

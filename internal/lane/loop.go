@@ -2,7 +2,6 @@ package lane
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +28,8 @@ const (
 	cycle = 100 * time.Microsecond
 	// The loop takes turns itself for about this long in one cycle.
 	ownTurns = 300 * time.Microsecond
+	// A turn goes on for this long before it yields to urgent events.
+	slice = 150 * time.Microsecond
 	// A node is busy once so many cycles have come at over half of the full pace.
 	burstCycles = 16
 	// A busy node that finds nothing to do so many times in a row goes to sleep.
@@ -37,7 +38,7 @@ const (
 	stuckAfter = 50 * time.Millisecond
 )
 
-// Links are a node's connections to its peers. Flush must be safe for concurrent use.
+// Links are a node's connections to its peers. Poll and Flush must be safe for concurrent use.
 type Links interface {
 	// Poll posts whatever has arrived, without waiting.
 	Poll()
@@ -52,6 +53,7 @@ type Loop struct {
 	clock Clock
 	lanes []*Lane
 	wake  chan struct{}
+	links Links // nil in a simulation
 	// ownTurn is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	ownTurn atomic.Uint64
@@ -79,8 +81,8 @@ func (p *Loop) Step() (worked bool, next time.Duration) {
 func (p *Loop) nextTimer() time.Duration {
 	next := p.clock.Now() + time.Hour
 	for _, l := range p.lanes {
-		if !l.away.Load() && len(l.timers) > 0 {
-			next = min(next, l.timers[0].at)
+		if !l.away.Load() {
+			next = min(next, time.Duration(l.nextTimer.Load()))
 		}
 	}
 	return next
@@ -88,13 +90,14 @@ func (p *Loop) nextTimer() time.Duration {
 
 // Run returns once the context has ended, and no lane is in a turn.
 func (p *Loop) Run(ctx context.Context, links Links) {
+	p.links = links
 	var helpers sync.WaitGroup
+	var ended atomic.Bool
 	defer helpers.Wait()
 	for _, l := range p.lanes {
-		l.handOff = make(chan struct{}, 1)
-		defer close(l.handOff)
+		defer l.handOff.Ring()
 		helpers.Go(func() {
-			for range l.handOff {
+			for l.handOff.Wait(); !ended.Load(); l.handOff.Wait() {
 				for more := true; more; more = l.due(l.Now()) && ctx.Err() == nil {
 					l.timedTurn()
 					links.Flush()
@@ -104,6 +107,7 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 			}
 		})
 	}
+	defer ended.Store(true)
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
 	defer p.rouse()
@@ -128,8 +132,6 @@ func (p *Loop) drive(ctx context.Context, links Links) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
-	runtime.LockOSThread() // For good: the thread is changed, and ends with this goroutine.
-	hurry()
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()
@@ -172,16 +174,19 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 			continue
 		case l.cost <= left:
 			mine, left = append(mine, l), left-l.cost
-		default:
-			l.away.Store(true)
-			l.handOff <- struct{}{}
+		case !l.away.Swap(true):
+			l.handOff.Ring()
 		}
 		busy = true
 	}
 	for _, l := range mine {
-		l.away.Store(true)
+		if l.away.Swap(true) { // A goroutine that was relieved of the loop may be interrupting.
+			continue
+		}
 		turn := p.ownTurn.Add(1)
+		l.driven = true
 		l.timedTurn()
+		l.driven = false
 		l.away.Store(false)
 		if !p.ownTurn.CompareAndSwap(turn, turn+1) {
 			p.rouse()
@@ -191,8 +196,26 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 	return busy, false
 }
 
+// interrupt runs urgent events in the middle of a lane's turn. If that turn keeps
+// the loop from its work, it reads the links, and does the same for idle lanes.
+func (p *Loop) interrupt(l *Lane) {
+	if l.driven {
+		p.links.Poll()
+		for _, other := range p.lanes {
+			if other.urgent.length.Load() > 0 && !other.away.Swap(true) {
+				other.runUrgent()
+				other.away.Store(false)
+				other.Post(func() {}) // A turn must follow, to store what they have done.
+			}
+		}
+	}
+	if ran := l.runUrgent(); p.links != nil && (ran || l.driven) {
+		p.links.Flush()
+	}
+}
+
 func (l *Lane) due(now time.Duration) bool {
-	return l.backlog.Load() > 0 || len(l.timers) > 0 && l.timers[0].at <= now
+	return l.Backlog() > 0 || time.Duration(l.nextTimer.Load()) <= now
 }
 
 func (l *Lane) timedTurn() {

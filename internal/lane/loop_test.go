@@ -13,13 +13,17 @@ type realClock struct{ start time.Time }
 func (c realClock) Now() time.Duration { return time.Since(c.start) }
 func (c realClock) Wall() time.Time    { return time.Now() }
 
-// links lets a test see the loop's flushes. The race detector checks that one goroutine at a time polls.
+type flusher func()
+
+func (f flusher) Flush()     { f() }
+func (flusher) FlushUrgent() {}
+
+// links lets a test see the loop's flushes.
 type links struct {
-	polls  int
 	queued atomic.Pointer[chan struct{}]
 }
 
-func (k *links) Poll()                   { k.polls++ }
+func (*links) Poll()                     {}
 func (*links) Readable() <-chan struct{} { return nil }
 
 func (k *links) Flush() {
@@ -38,7 +42,7 @@ func (k *links) send(from *Lane) <-chan struct{} {
 // run starts a loop of two lanes, and returns a function that stops it.
 func run(t *testing.T, cost time.Duration) (a, b *Lane, k *links, stop func()) {
 	loop := NewLoop(realClock{time.Now()})
-	a, b, k = loop.NewLane(1, nil, func() {}), loop.NewLane(2, nil, func() {}), &links{}
+	a, b, k = loop.NewLane(1, nil, flusher(func() {})), loop.NewLane(2, nil, flusher(func() {})), &links{}
 	a.cost = cost
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -105,6 +109,23 @@ func TestALaneThatIsNeverIdleStarvesNoOtherAndStops(t *testing.T) {
 		await(t, "the other lane's flush", k.send(other))
 		await(t, "its own flush", k.send(busy))
 		stop()
+	})
+}
+
+func TestUrgentEventsDoNotWaitForTheEndOfATurn(t *testing.T) {
+	eitherWay(t, func(t *testing.T, cost time.Duration) {
+		long, other, _, _ := run(t, cost)
+		var served atomic.Int32
+		done := make(chan struct{})
+		long.Post(func() {
+			long.Hurry(func() { served.Add(1) })
+			other.Hurry(func() { served.Add(1) })
+			for served.Load() < 2 && t.Context().Err() == nil {
+				long.Yield()
+			}
+			close(done)
+		})
+		await(t, "the urgent events", done)
 	})
 }
 

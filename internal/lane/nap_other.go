@@ -5,5 +5,3 @@ package lane
 import "time"
 
 func nap(d time.Duration) { time.Sleep(d) }
-
-func hurry() {}

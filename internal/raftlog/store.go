@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/bell"
 )
 
 const (
@@ -46,7 +48,7 @@ type Store struct {
 	segmentBytes int
 	retainBytes  int64
 
-	wake     chan struct{}
+	wake     *bell.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
 	backlog  atomic.Int64
 	dropping sync.Mutex
@@ -83,7 +85,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		folder:      folder{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
 		retainBytes: cmp.Or(cfg.RetainBytes, defaultRetainBytes),
-		wake:        make(chan struct{}, 1),
+		wake:        bell.New(),
 	}
 	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
 	s.mu.needs = map[*Log]uint32{}
@@ -130,7 +132,7 @@ func (s *Store) Stats() Stats {
 
 // submit adds records to the next frame, and returns where they will be.
 func (s *Store) submit(records []byte, done []func()) position {
-	defer s.wakeSyncer()
+	defer s.wake.Ring()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := &s.mu.next
@@ -150,26 +152,16 @@ func (s *Store) submit(records []byte, done []func()) position {
 	return s.mu.tail - position(len(records))
 }
 
-func (s *Store) wakeSyncer() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
 // Run syncs whatever is submitted. It returns nil when ctx ends, or the first
 // failure of the disk.
 func (s *Store) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.wake:
-		}
+	defer context.AfterFunc(ctx, s.wake.Ring)()
+	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // Sync makes all that is submitted durable and runs its callbacks. It reports
@@ -246,7 +238,7 @@ func (s *Store) roll(number uint32, previousEnd int) error {
 
 // fail stops the store for good, and has Run say why.
 func (s *Store) fail(err error) error {
-	defer s.wakeSyncer()
+	defer s.wake.Ring()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.err = cmp.Or(s.mu.err, err)

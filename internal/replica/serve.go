@@ -36,6 +36,9 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id uint32, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
+		if r.dirty && r.raft.BasicStatus().GetCommit() > r.applied.Index {
+			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
+		}
 		if !r.warm(req) {
 			r.serve(req)
 		}

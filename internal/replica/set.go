@@ -195,6 +195,7 @@ func (s *Set) AtGate() bool {
 func (s *Set) Tick() {
 	for _, r := range s.replicas {
 		r.tick()
+		s.Lane.Yield()
 	}
 }
 
@@ -231,6 +232,7 @@ func (s *Set) Flush() {
 			r.flush()
 		}
 		s.StartConfirms()
+		s.Lane.Yield()
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]

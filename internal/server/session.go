@@ -42,6 +42,8 @@ type session struct {
 	cutOff atomic.Bool
 }
 
+func sessionLimit() int64 { return int64(min(maxSessions, connectionLimit())) }
+
 // open counts a session in, unless it fails. Its caller counts it out.
 func (s *Server) open(ctx context.Context, into *session, clustersMeant ...string) error {
 	b, _, err := s.authorize(ctx, access.AllTables, api.Grant_NONE)
@@ -53,7 +55,7 @@ func (s *Server) open(ctx context.Context, into *session, clustersMeant ...strin
 			return api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")
 		}
 	}
-	if s.sessions.Add(1) > int64(min(maxSessions, connectionLimit())) {
+	if s.sessions.Add(1) > sessionLimit() {
 		s.sessions.Add(-1)
 		return overloaded("this node has too many Direct streams")
 	}

@@ -7,6 +7,7 @@
 //	claim-granted exit       die at once, as kill -9 would
 //	chunk-sent sleep 300ms   stall the lane
 //	index-feed skip          leave the step out, where Skip guards it
+//	index-feed@17 skip       the same at one shard alone, where SkipAt guards it
 //
 // A line that exits deletes the file first, so that the next start survives.
 // Search for failpoint.Hit and failpoint.Skip to find the names.

@@ -201,6 +201,8 @@ func (e events) DiskIsOld() {
 	}
 }
 
+func (e events) Syncs() uint64 { return e.host.cfg.Logs.Stats().Syncs }
+
 func (e events) Save(meta *wire.NodeMeta, done func()) {
 	e.log.SetMeta(wire.Encode(meta))
 	e.sync(done)

@@ -57,6 +57,8 @@ type Events interface {
 	DiskIsOld()
 	// Save stores the node's state, and calls done once it is synced.
 	Save(meta *wire.NodeMeta, done func())
+	// Syncs counts the node's syncs, those for Save included.
+	Syncs() uint64
 }
 
 // Monitor sends and hears one node's beats.

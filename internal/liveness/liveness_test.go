@@ -13,11 +13,12 @@ const thisRun, diskGeneration = 11, 50
 // node is a monitor that watches nodes 2 and 3, and all that it has concluded.
 type node struct {
 	*Monitor
-	now       time.Duration
-	peers     map[uint32]Peer
-	announced []uint64
-	syncs     []func()
-	old       bool
+	now        time.Duration
+	peers      map[uint32]Peer
+	announced  []uint64
+	syncs      []func()
+	otherSyncs int
+	old        bool
 }
 
 func newNode() *node {
@@ -29,6 +30,7 @@ func newNode() *node {
 
 func (n *node) Send(_ uint32, beat *wire.Beat)     { n.announced = append(n.announced, beat.Generation) }
 func (n *node) Changed(id uint32, peer Peer)       { n.peers[id] = peer }
+func (n *node) Syncs() uint64                      { return uint64(len(n.syncs) + n.otherSyncs) }
 func (n *node) DiskIsOld()                         { n.old = true }
 func (n *node) Save(_ *wire.NodeMeta, done func()) { n.syncs = append(n.syncs, done) }
 
@@ -72,6 +74,19 @@ func TestAGenerationIsSyncedBeforeItIsAnnounced(t *testing.T) {
 	n.syncs[0]()
 	if n.live(time.Second, nil); len(n.syncs) != 2 || slices.Max(n.announced) != diskGeneration+1 {
 		t.Fatalf("after it: %d begun, announced %v", len(n.syncs), n.announced)
+	}
+}
+
+func TestAnIdleDiskIsSparedUntilItTakesSomething(t *testing.T) {
+	n := newNode()
+	n.live(Interval, nil)
+	n.syncs[0]()
+	if n.live(idleInterval/2, nil); len(n.syncs) != 1 {
+		t.Fatalf("%d syncs while idle", len(n.syncs))
+	}
+	n.otherSyncs++
+	if n.live(Interval, nil); len(n.syncs) != 2 {
+		t.Fatalf("%d syncs after a write", len(n.syncs))
 	}
 }
 

@@ -31,7 +31,7 @@ The rule itself is in `docs/design.md`, section 2, and in `internal/replica/gate
 | 2 terms, 2 further restarts (so all three nodes may be at the gate together) | 6.6 million |
 | 3 terms, 1 further restart | 18 million |
 | with pledges: 2 terms, 2 further restarts | 24 million |
-| with pledges: 3 terms, no further restart | 19 million |
+| with pledges: 3 terms, no further restart | 25 million |
 
 No acknowledged entry is lost, no term has two leaders, and from every state somebody can win an
 election once all are back. Each of 24 rules, 12 of them for pledges, taken out alone, breaks one of these. The least obvious: a reported entry that was

@@ -69,6 +69,8 @@ type Config struct {
 	Offload func(work func())
 	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks.
 	SnapshotChunkBytes int
+	// Postpone, if set, is the lane.Loop's.
+	Postpone func() bool
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard uint32, e *raftpb.Entry)
 	// CourierAbove may be lowered, to have a cluster of few nodes use couriers.
@@ -108,6 +110,7 @@ func New(cfg Config) *Host {
 	h.view.Store(cfg.View)
 
 	h.loop = lane.NewLoop(cfg.Clock)
+	h.loop.Postpone = cfg.Postpone
 	h.keeper = newKeeper(h)
 	for range max(cfg.Lanes, 1) {
 		h.workers = append(h.workers, newWorker(h))

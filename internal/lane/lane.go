@@ -184,7 +184,7 @@ func (l *Lane) Turn() bool {
 // called wherever any event could begin, but not from an urgent one.
 func (l *Lane) Yield() {
 	start := l.Now()
-	if start < l.yieldAt {
+	if start < l.yieldAt && l.loop.Postpone == nil {
 		return
 	}
 	l.loop.interrupt(l)
@@ -194,7 +194,7 @@ func (l *Lane) Yield() {
 }
 
 func (l *Lane) runUrgent() bool {
-	if l.urgent.length.Load() == 0 {
+	if l.urgent.length.Load() == 0 || l.loop.Postpone != nil && l.loop.Postpone() {
 		return false
 	}
 	events, _ := l.urgent.take()

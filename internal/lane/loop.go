@@ -50,6 +50,10 @@ type Links interface {
 
 // Loop drives lanes. The zero Loop is not usable.
 type Loop struct {
+	// Postpone is for a simulation, in which a turn takes no time. It is asked
+	// wherever urgent events could run, and may leave them for a later chance.
+	Postpone func() bool
+
 	clock Clock
 	lanes []*Lane
 	wake  chan struct{}

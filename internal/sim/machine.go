@@ -59,8 +59,8 @@ type process struct {
 	thawAt time.Duration
 	frozen []func()
 	// These keep the schedule from filling with repeats.
-	turnDue, syncDue bool
-	alarmAt          time.Duration
+	turnDue, syncDue, retryDue bool
+	alarmAt                    time.Duration
 }
 
 func (w *world) newDisk() *disk {
@@ -118,6 +118,7 @@ func (m *machine) start(run uint64) {
 		Cold:               func() bool { return run%4 == 0 },
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,
+		Postpone:           p.postpone,
 		Applying:           p.applying,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
 		CourierAbove:       m.courierAbove,
@@ -197,6 +198,21 @@ func (p *process) wake() {
 		p.turnDue = true
 		p.after(p.upTo(200*time.Microsecond), p.turn)
 	}
+}
+
+// postpone has lookups run at any point of a turn where they may, as if they had only just come.
+func (p *process) postpone() bool {
+	if !p.chance(p.postponing) {
+		return false
+	}
+	if !p.retryDue {
+		p.retryDue = true
+		p.after(p.upTo(4*time.Millisecond), func() {
+			p.retryDue = false
+			p.wake()
+		})
+	}
+	return true
 }
 
 func (p *process) turn() {

@@ -103,6 +103,8 @@ type settings struct {
 	awayAfter               time.Duration
 	// A link that gets no answer for this long is given up, and its peer may be pledged against.
 	giveUpAfter time.Duration
+	// How often, in percent, lookups are left for later in the turn, or for another.
+	postponing int
 	// With a short Raft log, a replica that falls behind needs a snapshot.
 	retainBytes int64
 	// With a short change log, an index that falls behind is rebuilt.
@@ -126,6 +128,7 @@ func Run(seed uint64, story Story) (result Result) {
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
 		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
 		giveUpAfter:        oneOf[time.Duration](s, 200, 500, 4000) * time.Millisecond,
+		postponing:         oneOf(s, 0, 50, 85),
 		retainBytes:        oneOf[int64](s, 24<<10, 64<<10, 1<<20),
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
 		snapshotChunkBytes: oneOf(s, 256, 4<<10),

@@ -20,7 +20,7 @@ const firstByteTimeout = 10 * time.Second
 // the others. With TLS settings, frames are taken only from a node's certificate.
 // A client's framed connection is given to guests, and closed when that returns.
 //
-// It holds at most limit connections, not counting those that it has passed on.
+// It holds at most limit connections, not counting those that it has passed on, or that guests serves.
 // One that nobody accepts in time is closed, so that clients cannot keep nodes out.
 func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, guests func(*Guest)) net.Listener {
 	d := &diverter{Listener: l, t: t, serving: serving, guests: guests, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
@@ -86,10 +86,7 @@ func (d *diverter) sort(conn net.Conn) {
 	case first[0] == framed.FromNode:
 		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.serve(conn, d.serving))
 	case first[0] == framed.FromClient:
-		d.t.serveGuest(conn, d.serving, func(g *Guest) {
-			release()
-			d.guests(g)
-		})
+		d.t.serveGuest(conn, d.serving, d.guests, release)
 	case conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}):
 		return
 	}

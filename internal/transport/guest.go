@@ -21,20 +21,22 @@ type Guest struct {
 
 	t         *Transport
 	raw       net.Conn
+	admitted  func()
 	unflushed atomic.Bool
 }
 
-func (t *Transport) serveGuest(raw net.Conn, serving *tls.Config, host func(*Guest)) {
+func (t *Transport) serveGuest(raw net.Conn, serving *tls.Config, host func(*Guest), admitted func()) {
 	life, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	if conn, state, err := framed.Accept(life, raw, serving); err == nil {
-		host(&Guest{Conn: conn, TLS: state, Outbox: rpc.NewOutbox(), t: t, raw: raw})
+		host(&Guest{Conn: conn, TLS: state, Outbox: rpc.NewOutbox(), t: t, raw: raw, admitted: admitted})
 	}
 }
 
 // Serve follows the greetings. It has the loop call receive, which must not block, for
 // each message, until that or the connection fails or the context ends.
 func (g *Guest) Serve(ctx context.Context, maxBytes uint32, receive func([]byte) error) error {
+	g.admitted()
 	if err := g.raw.SetDeadline(time.Time{}); err != nil {
 		return err
 	}

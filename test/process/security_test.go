@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/local"
 	"github.com/ledgerline/ledgerline/internal/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/rpc"
@@ -160,6 +161,7 @@ func (s *secured) strangers(t *testing.T) {
 	for _, key := range []string{"", "llk_guessed"} {
 		_, err := client.Dial(ctx, client.Config{Addresses: s.Addresses(), TLS: s.anonymous, APIKey: key, Timeout: patience})
 		want(t, "dialling with key "+key, err, client.ErrUnauthenticated)
+		want(t, "a framed connection with key "+key, s.greet(t, s.anonymous, key), client.ErrUnauthenticated)
 	}
 	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Direct(ctx)
 	must(t, err)
@@ -178,10 +180,24 @@ func (s *secured) strangers(t *testing.T) {
 		if _, err := wire.NewPeerClient(s.grpc(t, config)).Identify(ctx, &emptypb.Empty{}); err == nil || rpc.FromStatus(err) != nil {
 			t.Errorf("with %s, the handshake did not fail: %v", name, err)
 		}
+		if err := s.greet(t, config, s.keys["*:admin"]); err == nil || errors.As(err, new(*api.Error)) {
+			t.Errorf("with %s, a framed connection's handshake did not fail: %v", name, err)
+		}
 	}
 	if code := answers(s.Nodes()[0], "/healthz"); code == http.StatusOK {
 		t.Error("plain HTTP is served")
 	}
+}
+
+// greet opens a client's framed connection, and returns why that failed.
+func (s *secured) greet(t *testing.T, config *tls.Config, key string) error {
+	raw, err := net.Dial("tcp", s.Addresses()[0])
+	must(t, err)
+	conn, welcome := framed.Open(t.Context(), raw, framed.FromClient, s.Addresses()[0], config), &api.DirectReply{}
+	if err := errors.Join(conn.SendGreeting(&api.DirectHello{ApiKey: key}), conn.ReceiveGreeting(welcome)); err != nil || welcome.Error == nil {
+		return err
+	}
+	return welcome.Error
 }
 
 func (s *secured) callsBetweenNodes(t *testing.T) {

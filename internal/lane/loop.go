@@ -156,7 +156,7 @@ func (p *Loop) drive(ctx context.Context, links Links) {
 			if left := start + cycle - now; left > 0 {
 				nap(left)
 			}
-		} else if next := p.nextTimer(); next > now && ctx.Err() == nil {
+		} else if next := p.nextTimer(); empty > 0 && next > now && ctx.Err() == nil { // Going to sleep costs more than one more look.
 			alarm.Reset(next - now)
 			select {
 			case <-p.wake:

@@ -110,13 +110,14 @@ func (m *machine) applyChunk(source int, chunk *wire.Chunk) {
 	if m.state.ScanEnds[source] != 0 {
 		return // It is late, and the tombstones that would judge it are gone.
 	}
-	overtaken := m.state.Newest[source] > chunk.Lsn
+	overtaken := m.raceOf(source).noteChunk(chunk)
 	for _, e := range chunk.Entries {
-		m.applyEffect(source, e, overtaken)
+		m.applyEffect(source, e, overtaken(e.Key))
 	}
 	if chunk.Done {
 		m.state.ScanEnds[source] = chunk.Lsn + 1
 		m.dropTombstones(source)
+		delete(m.races, source)
 	}
 }
 

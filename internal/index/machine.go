@@ -11,6 +11,7 @@
 //	indexer.go   fetching changes, and waiting for them
 //	intake.go    the queue of changes, and its backlog
 //	chunks.go    taking a backfill's chunks, and pacing their sources
+//	race.go      which of a chunk's entries a change may have overtaken
 //	view.go      showing changes to queries before they are logged
 //	currency.go  lag and leases
 //	unique.go    claims, and lookups by a unique value
@@ -73,6 +74,7 @@ type machine struct {
 	// By unique value, the version and key of its one entry, or nothing if it
 	// has none. Not replicated: it only saves reads.
 	owners *recent.Cache
+	races  map[int]*race // by source
 	// The queries that this replica relays while it does not lead. Not replicated either.
 	relaying sharing
 
@@ -94,7 +96,7 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 	options.MaxShare = cmp.Or(options.MaxShare, schema.MaxLimit)
 	options.HeadBytes = cmp.Or(options.HeadBytes, 16<<20)
 	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
-	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes), relaying: sharing{}}
+	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes), races: map[int]*race{}, relaying: sharing{}}
 	wire.MustDecode(m.state, state)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}
@@ -187,6 +189,9 @@ func (m *machine) applyFeed(source int, feed *wire.Feed) bool {
 	}
 	for _, e := range feed.Effects {
 		if e.Version > s.Checkpoints[source] {
+			if s.ScanEnds[source] == 0 {
+				m.raceOf(source).noteChange(e)
+			}
 			m.applyEffect(source, e, e.Version < s.Newest[source])
 			m.intents.end(source, e)
 			s.Changes++

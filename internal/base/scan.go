@@ -28,6 +28,9 @@ const (
 	maxChunkBytes = 512 << 10
 	// A destination applies its part in one go, so no part has more entries than this.
 	maxPartEntries = 512
+	// Further parts wait while so many entries are on their way. All parts at once
+	// would stop every lane of a small cluster at the same moment.
+	entriesInFlight = 200
 	// A scan's first chunk is one slice, and each is so many times the last until they
 	// are full. All sources start together, before any destination could pace them.
 	chunkGrowth  = 4
@@ -128,27 +131,34 @@ func (l *leader) readSlice(c *chunk) {
 // sendChunk calls delivered once every destination has logged its part.
 // Otherwise the scan starts again from its logged cursor.
 func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delivered func()) {
-	waiting, failed := 1, false
-	answered := func(reply *wire.Reply) {
-		failed = failed || reply.Error != nil
-		c.nextAt = max(c.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
-		if waiting--; waiting > 0 {
-			return
+	// Each chunk starts at another destination, or all sources would call on the same ones together.
+	ranges := c.build.Ranges
+	first := l.term.Rand().IntN(len(ranges))
+	unsent, waiting, entries, failed := slices.Concat(ranges[first:], ranges[:first]), 0, 0, false
+	var send func()
+	send = func() {
+		for ; len(unsent) > 0 && entries < entriesInFlight && !failed; unsent = unsent[1:] {
+			part := partFor(unsent[0].Shard)
+			if !part.Done && len(part.Entries) == 0 {
+				continue
+			}
+			waiting, entries = waiting+1, entries+len(part.Entries)
+			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
+				waiting, entries, failed = waiting-1, entries-len(part.Entries), failed || reply.Error != nil
+				c.nextAt = max(c.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
+				send()
+			})
 		}
-		if !failed {
+		switch {
+		case waiting > 0:
+		case failed:
+			c.rows, c.nextAt = 0, max(c.nextAt, l.term.Now()+scanRetry)
+			l.endChunk(c)
+		default:
 			delivered()
-			return
-		}
-		c.rows, c.nextAt = 0, max(c.nextAt, l.term.Now()+scanRetry)
-		l.endChunk(c)
-	}
-	for _, r := range c.build.Ranges {
-		if part := partFor(r.Shard); part.Done || len(part.Entries) > 0 {
-			waiting++
-			l.term.Call(r.Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, answered)
 		}
 	}
-	answered(&wire.Reply{})
+	send()
 }
 
 func (l *leader) logProgress(c *chunk) {

@@ -30,6 +30,8 @@ const (
 	growth       = 0.02
 	// It is lifted once it is so many times what is offered.
 	ample = 1.25
+	// Between ticks, no more than so many times the allowance may queue for the lane.
+	writesQueued, lookupsQueued = 1, 4
 
 	// So few clients are never refused, however slow the lane: they are not the
 	// cause, and turning them away would not help.
@@ -56,12 +58,14 @@ type admission struct {
 
 func (a *admission) init(shedAfter time.Duration) {
 	a.shedAfter, a.allowance = cmp.Or(shedAfter, defaultShedAfter), math.Inf(1)
+	a.tick(0, 0)
 }
 
 // demand is the requests of one kind.
 type demand struct {
 	arrived atomic.Int32 // since the last tick
 	refused atomic.Int32 // the share that is to be
+	backlog atomic.Int32 // of the lane, at which all are
 	offered float64      // in a tick, lately
 }
 
@@ -69,7 +73,8 @@ func (d *demand) measure(ticks float64) {
 	d.offered += (float64(d.arrived.Swap(0))/ticks - d.offered) / 2
 }
 
-func (d *demand) allow(allowance float64) {
+func (d *demand) allow(allowance, backlog float64) {
+	d.backlog.Store(int32(min(max(backlog, 4*fewOpen), maxBacklog)))
 	d.refused.Store(int32(whole * min(max(d.offered-allowance, 0)/max(d.offered, 1), 1)))
 }
 
@@ -83,7 +88,7 @@ func (a *admission) tick(now, delay time.Duration) {
 	if a.lookups.offered >= 1 {
 		target /= lookupsTighten
 	}
-	if a.overdue += min(float64(delay)/float64(a.shedAfter), 1); delay < target {
+	if a.overdue += min(float64(delay)/float64(a.shedAfter), 1) * min(ticks, patienceTicks/2); delay < target {
 		a.overdue = 0
 	}
 
@@ -99,10 +104,12 @@ func (a *admission) tick(now, delay time.Duration) {
 		if impatient && delay >= a.shedAfter && a.allowance <= 1.1*a.lookups.offered {
 			floor = a.lookups.offered / 10
 		}
-		a.allowance = max(min(a.allowance, offered)*(1-cut*min(float64(delay)/float64(target), maxCuts)), floor)
+		// A lane that is far behind ticks seldom, so each tick must count for those that it missed.
+		keep := math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), min(ticks, patienceTicks))
+		a.allowance = max(min(a.allowance, offered)*keep, floor)
 	}
-	a.lookups.allow(a.allowance)
-	a.writes.allow(a.allowance - a.lookups.offered)
+	a.lookups.allow(a.allowance, lookupsQueued*a.allowance)
+	a.writes.allow(a.allowance-a.lookups.offered, writesQueued*a.allowance)
 }
 
 // refusing reports whether any writes are being refused.
@@ -116,11 +123,13 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 		kind = &a.writes
 	}
 	kind.arrived.Add(1)
-	refused := int(kind.refused.Load())
-	if a.open.Load() <= fewOpen {
+	refused, backlog := int(kind.refused.Load()), w.lane.Backlog()
+	switch {
+	case backlog > maxBacklog/2, write && w.host.cfg.Logs.Backlog() > maxLogBacklog:
+		refused = whole
+	case a.open.Load() <= fewOpen:
 		refused = 0
-	}
-	if w.lane.Backlog() > maxBacklog/2 || write && w.host.cfg.Logs.Backlog() > maxLogBacklog {
+	case backlog > int(kind.backlog.Load()):
 		refused = whole
 	}
 	if refused == 0 {

@@ -128,3 +128,20 @@ func TestAnAnsweredRequestIsNoLongerOpen(t *testing.T) {
 		t.Errorf("%d answered, %d open", answered, open)
 	}
 }
+
+func TestALaneThatSeldomGetsToTickStillShedsAtOnce(t *testing.T) {
+	c := newCrowd(t)
+	for range 3 {
+		c.now += time.Second
+		c.offer(1, 5000, always(time.Second))
+	}
+	if c.offer(1, 250, always(time.Second)); c.writes > 0 {
+		t.Error("writes are still taken")
+	}
+	for range 1000 {
+		c.lane.Post(func() {})
+	}
+	if c.offer(1, 250, always(time.Second)); c.lookups > 0 {
+		t.Error("more than a few ticks' work may queue")
+	}
+}

@@ -15,12 +15,13 @@ type leader struct {
 	*machine
 	term shard.Term
 
-	indexer    *indexer // nil until the build is defined
-	validation validation
-	heat       heat
-	pace       pace
-	heads      *heads
-	sharing    sharing
+	indexer     *indexer // nil until the build is defined
+	validation  validation
+	heat        heat
+	pace        pace
+	heads       *heads
+	unconfirmed int // pages that wait for their round
+	sharing     sharing
 	// The pages with tokens that are waiting for checks.
 	readings []*reading
 	// Requests that came before the definition.

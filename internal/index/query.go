@@ -86,7 +86,7 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 		l.whenReached(req, p, func() { l.readPage(req, p, func(part page) { reply(part.asBucket()) }) })
 	default:
 		l.heat.reads.add(p.Value, max(int(req.GetRelay().GetQueries()), 1))
-		if width := l.width(p.Value); width > 1 && len(p.positions) == 0 {
+		if width := l.width(p.Value); (width > 1 || l.unconfirmed >= crowd) && len(p.positions) == 0 {
 			l.sharing.share(l.term, req, q, time.Duration(width)*bucketGap, func(joint *shard.Request, _ int) { l.answer(joint, q, p) })
 		} else {
 			l.answer(req, q, p)
@@ -111,7 +111,9 @@ func (l *leader) answer(req *shard.Request, q *api.QueryRequest, p plan) {
 func (l *leader) onceConfirmed(req *shard.Request) func(*wire.Reply) {
 	var held *wire.Reply
 	confirmed := false
+	l.unconfirmed++
 	l.term.Confirm(func() {
+		l.unconfirmed--
 		if confirmed = true; held != nil {
 			req.Reply(held)
 		}

@@ -17,7 +17,10 @@ import (
 // Queries with tokens are not shared: they are seldom alike.
 
 const (
-	// A spread value's gap is this long for each of its buckets.
+	// Any query is shared once so many pages wait for their round. Otherwise a shard that
+	// is slow loses its leases, checks every row of every page, and gets slower still.
+	crowd = 32
+	// A value's gap is this long for each of its buckets.
 	bucketGap = 150 * time.Microsecond
 	// A relay's gap is as long as so many queries take at the hot rate.
 	relayGapQueries = 16

@@ -53,7 +53,7 @@ func (s *Set) Serve(id uint32, req *shard.Request) {
 }
 
 func (r *replica) serve(req *shard.Request) {
-	if r.open() >= maxOpen && r.sweep() >= maxOpen*7/8 {
+	if r.open() >= maxOpen && (!r.worthSweeping() || r.sweep() >= maxOpen*7/8) {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return
 	}
@@ -84,6 +84,11 @@ func (r *replica) releaseParked() {
 			r.serve(p.Request)
 		}
 	}
+}
+
+// worthSweeping keeps a full shard from going through all its requests for each one that it refuses.
+func (r *replica) worthSweeping() bool {
+	return len(r.served) > 0 && r.served[0].Answered() || len(r.followed) > 0 && r.followed[0].Answered()
 }
 
 // sweep forgets the answered requests, and returns how many are left.

@@ -235,3 +235,27 @@ func TestARelayNeedsNoLeader(t *testing.T) {
 	relay.Crash()
 	orders.queryAt(relay, &api.QueryRequest{}).shows("b")
 }
+
+func TestACrowdSharesThePagesOfAValueThatIsNotSpread(t *testing.T) {
+	def := openOrders()
+	def.CheckOnRead = true
+	s, orders := twoOrders(t, def)
+	checks := s.Hold(sent(check))
+	var pages []*call
+	for range 1000 {
+		pages = append(pages, orders.list())
+	}
+	s.Run(moment)
+	s.expect(checks.Count() < 100, "%d checks for one page", checks.Count())
+	checks.Release()
+	for _, page := range pages {
+		page.shows("ann", "bob")
+	}
+}
+
+func TestAValueThatIsNotSpreadReadsOneShard(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	s.put("ann", `"merchant":2,"open":true,"at":1`).succeedsAtOnce()
+	s.Hold(sent(bucketRead))
+	orders.query(&api.QueryRequest{Match: doc(`"merchant":2`)}).succeedsAtOnce().shows("ann")
+}

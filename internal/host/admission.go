@@ -47,7 +47,9 @@ const (
 type admission struct {
 	shedAfter time.Duration
 	// overdue counts the ticks in a row that were behind, each by its share of shedAfter.
-	overdue   float64
+	overdue float64
+	// helpless counts those at the full delay although no write was taken.
+	helpless  float64
 	allowance float64 // infinite while the lane keeps up
 	tickedAt  time.Duration
 
@@ -88,26 +90,30 @@ func (a *admission) tick(now, delay time.Duration) {
 	if a.lookups.offered >= 1 {
 		target /= lookupsTighten
 	}
-	if a.overdue += min(float64(delay)/float64(a.shedAfter), 1) * min(ticks, patienceTicks/2); delay < target {
+	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
+	ticks = min(ticks, patienceTicks/2)
+	if a.overdue += ticks * min(float64(delay)/float64(a.shedAfter), 1); delay < target {
 		a.overdue = 0
 	}
+	if a.helpless += ticks; delay < a.shedAfter || a.writes.offered >= 1 && a.writes.refused.Load() < whole {
+		a.helpless = 0
+	}
 
-	switch impatient := a.overdue >= patienceTicks; {
-	case math.IsInf(a.allowance, 1) && !impatient:
-	case delay < target:
+	shedsLookups := a.lookups.refused.Load() > 0
+	switch {
+	case math.IsInf(a.allowance, 1) && a.overdue < patienceTicks:
+	case delay < target, delay < a.shedAfter && shedsLookups:
 		if a.allowance += a.allowance*growth + 1; a.allowance >= ample*offered {
 			a.allowance = math.Inf(1)
 		}
 	default:
-		// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
-		floor := min(a.allowance, a.lookups.offered)
-		if impatient && delay >= a.shedAfter && a.allowance <= 1.1*a.lookups.offered {
-			floor = a.lookups.offered / 10
-		}
-		// A lane that is far behind ticks seldom, so each tick must count for those that it missed.
-		keep := math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), min(ticks, patienceTicks))
-		a.allowance = max(min(a.allowance, offered)*keep, floor)
+		a.allowance = min(a.allowance, offered) * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
 	}
+	// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
+	if a.helpless < patienceTicks && !shedsLookups {
+		a.allowance = max(a.allowance, a.lookups.offered)
+	}
+	a.allowance = max(a.allowance, a.lookups.offered/10)
 	a.lookups.allow(a.allowance, lookupsQueued*a.allowance)
 	a.writes.allow(a.allowance-a.lookups.offered, writesQueued*a.allowance)
 }

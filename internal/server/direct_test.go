@@ -41,10 +41,14 @@ func (h *heldHost) Submit(_ uint32, _ *wire.Request, respond func(*wire.Reply)) 
 }
 
 func (h *heldHost) answerAll(record []byte) {
+	h.answerAllWith(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: record}}})
+}
+
+func (h *heldHost) answerAllWith(reply *wire.Reply) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, respond := range h.held {
-		respond(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: record}}})
+		respond(reply)
 	}
 	h.held = nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // guest is a client's end of a framed connection.
@@ -114,6 +115,18 @@ func TestAGuestThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 	admitted(t, address).ask(0)
 	if n := g.ends(); n > 3*maxUnsentBytes {
 		t.Errorf("%d bytes were kept", n)
+	}
+}
+
+func TestAGuestThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T) {
+	_, host, address := serveGuests(t)
+	g, row := admitted(t, address), make([]byte, 256<<10)
+	pages := 4 * maxUnsentBytes / len(row)
+	g.ask(pages)
+	host.answerAllWith(&wire.Reply{Result: &wire.Reply_Query{Query: &api.QueryReply{Records: [][]byte{row}}}})
+	replies := g.ask(0)
+	if len(replies) != pages || replies[0].Query == nil || replies[pages-1].Error.GetCode() != api.Error_OVERLOADED {
+		t.Errorf("got %d replies to %d requests, and the last says %v", len(replies), pages, replies[len(replies)-1].Error)
 	}
 }
 

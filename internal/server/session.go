@@ -20,6 +20,9 @@ const (
 	// Beyond these, requests are refused as overloaded.
 	maxInFlight      = 16384
 	maxInFlightBytes = 64 << 20
+	// With this much unsent, pages give way to refusals. Were the session to end, a client
+	// that reads too slowly would ask for them all again at once, and never get through.
+	maxUnsentPageBytes = 16 << 20
 	// With this much unsent, all its replies are dropped, and the session ends.
 	maxUnsentBytes = 64 << 20
 
@@ -106,8 +109,11 @@ func (s *session) submit(direct *api.DirectRequest) {
 	s.inFlightBytes.Add(size)
 	timer := s.requests.Start(req)
 	s.host.Submit(direct.Shard, req, func(r *wire.Reply) {
-		timer.Stop(r.Error)
 		s.inFlightBytes.Add(-size)
+		if (r.GetQuery() != nil || r.GetScan() != nil) && s.outbox.Bytes() >= maxUnsentPageBytes {
+			r = &wire.Reply{Error: overloaded("this connection reads its replies too slowly")}
+		}
+		timer.Stop(r.Error)
 		s.put(&api.DirectReply{Id: id, Error: r.Error, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()})
 	})
 }

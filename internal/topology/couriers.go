@@ -25,7 +25,9 @@ func (v *View) Couriers(above int) []uint32 {
 	for _, s := range v.shards {
 		for _, m := range s.Members {
 			switch {
-			case s.Kind == api.Shard_CATALOG, s.Kind == api.Shard_INDEX && m.Node == s.PreferredLeader:
+			case s.Kind == api.Shard_CATALOG:
+				work[m.Node] += 1 << 20 // Its nodes are to stay light.
+			case s.Kind == api.Shard_INDEX && m.Node == s.PreferredLeader:
 				work[m.Node] += 16
 			case s.Kind == api.Shard_INDEX, m.Node == s.PreferredLeader:
 				work[m.Node] += 4

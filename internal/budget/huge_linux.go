@@ -11,7 +11,7 @@ import (
 
 const (
 	hugePage     = 2 << 20
-	warmInterval = 500 * time.Millisecond
+	warmInterval = time.Second
 )
 
 // UseHugePages asks the kernel to back the heap with huge pages, since a miss in
@@ -33,11 +33,12 @@ func UseHugePages(memory int64) (warm func(context.Context)) {
 	return func(ctx context.Context) {
 		ticker := time.NewTicker(warmInterval)
 		defer ticker.Stop()
-		for warmed := int64(0); ctx.Err() == nil && warmed < size; {
+		for ctx.Err() == nil {
 			// Not the runtime's own goal, which is wild from the end of a collection until pace has run.
 			live := liveHeap()
-			for wanted := min((live+growth(memory, live))*9/8, size); warmed < wanted; warmed += hugePage {
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(warmed), hugePage, unix.MADV_POPULATE_WRITE) // It changes no contents.
+			// From the start each time, for the runtime gives idle pages back. Those that are there cost next to nothing.
+			for at := int64(0); at < min((live+growth(memory, live))*9/8, size); at += hugePage {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(at), hugePage, unix.MADV_POPULATE_WRITE) // It changes no contents.
 			}
 			select {
 			case <-ticker.C:

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
@@ -38,9 +39,14 @@ var operators = map[string]api.Condition_Op{
 	"gt": api.Condition_GT, "gte": api.Condition_GE,
 }
 
-type queryReply struct {
-	page
-	LagMS *uint32 `json:"lag_ms"`
+type queryReply struct{ *api.QueryReply }
+
+func (q queryReply) appendJSON(dst []byte) []byte {
+	dst = append(page{q.Records, q.Versions, q.Cursor}.appendFields(append(dst, '{')), `,"lag_ms":`...)
+	if q.LagMs == nil {
+		return append(dst, "null}"...)
+	}
+	return append(strconv.AppendUint(dst, uint64(*q.LagMs), 10), '}')
 }
 
 func (s server) query(ctx context.Context, t target, b queryBody) (queryReply, error) {
@@ -49,10 +55,7 @@ func (s server) query(ctx context.Context, t target, b queryBody) (queryReply, e
 		return queryReply{}, err
 	}
 	reply, err := s.backend.Query(ctx, req)
-	if err != nil {
-		return queryReply{}, err
-	}
-	return queryReply{page{rows(reply.Records, reply.Versions), reply.Cursor}, reply.LagMs}, nil
+	return queryReply{reply}, err
 }
 
 func (b queryBody) request(t target) (*api.QueryRequest, error) {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/base64"
+	"strconv"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
@@ -78,8 +79,15 @@ type getBody struct {
 
 // row has a version only if its record is whole.
 type row struct {
-	Record  record.Doc `json:"record"`
-	Version uint64     `json:"version,omitzero"`
+	record  record.Doc
+	version uint64
+}
+
+func (r row) appendJSON(dst []byte) []byte {
+	if dst = r.record.AppendJSON(append(dst, `{"record":`...)); r.version != 0 {
+		dst = strconv.AppendUint(append(dst, `,"version":`...), r.version, 10)
+	}
+	return append(dst, '}')
 }
 
 func (s server) get(ctx context.Context, t target, b getBody) (row, error) {
@@ -94,8 +102,29 @@ type scanBody struct {
 }
 
 type page struct {
-	Rows   []row  `json:"rows"`
-	Cursor string `json:"cursor,omitzero"`
+	records  [][]byte
+	versions []uint64
+	cursor   string
+}
+
+func (p page) appendJSON(dst []byte) []byte { return append(p.appendFields(append(dst, '{')), '}') }
+
+func (p page) appendFields(dst []byte) []byte {
+	dst = append(dst, `"rows":[`...)
+	for i, doc := range p.records {
+		r := row{record: doc}
+		if i < len(p.versions) {
+			r.version = p.versions[i]
+		}
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = r.appendJSON(dst)
+	}
+	if dst = append(dst, ']'); p.cursor != "" {
+		dst = strconv.AppendQuote(append(dst, `,"cursor":`...), p.cursor) // It is base64.
+	}
+	return dst
 }
 
 func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
@@ -104,17 +133,7 @@ func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
 		return page{}, invalid("the cursor is damaged: pass it on exactly as the last page returned it")
 	}
 	reply, err := s.backend.Scan(ctx, &api.ScanRequest{Table: t.table, Limit: b.Limit, Cursor: cursor})
-	return page{rows(reply.GetRecords(), reply.GetVersions()), base64.RawURLEncoding.EncodeToString(reply.GetCursor())}, err
-}
-
-func rows(records [][]byte, versions []uint64) []row {
-	all := make([]row, len(records))
-	for i := range all {
-		if all[i].Record = records[i]; i < len(versions) {
-			all[i].Version = versions[i]
-		}
-	}
-	return all
+	return page{reply.GetRecords(), reply.GetVersions(), base64.RawURLEncoding.EncodeToString(reply.GetCursor())}, err
 }
 
 func missing(field string) error { return invalid("field %q is missing", field) }

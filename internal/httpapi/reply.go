@@ -9,7 +9,10 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
+
+const usualReplyBytes = 16 << 10
 
 var statuses = map[api.Error_Code]int{
 	api.Error_INVALID:          http.StatusBadRequest,
@@ -57,10 +60,18 @@ func public(err error, otherwise api.Error_Code) *api.Error {
 	return api.Errorf(otherwise, "%v", err)
 }
 
+// An appender writes itself as JSON. Pages do, since reflection and validation
+// took three times as long as their records.
+type appender interface{ appendJSON(dst []byte) []byte }
+
 func send(w http.ResponseWriter, status int, reply any) {
-	// A message may quote bad bytes, which are replaced.
-	body, err := json.Marshal(reply, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
-	if err != nil {
+	buffer := rpc.Buffers.Get(usualReplyBytes)
+	defer rpc.Buffers.Put(buffer)
+	var body []byte
+	var err error
+	if a, ok := reply.(appender); ok {
+		body = a.appendJSON((*buffer)[:0])
+	} else if body, err = json.Marshal(reply, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)); err != nil { // A message may quote bad bytes.
 		// The caller sees a lost reply, which claims nothing about a write.
 		panic(http.ErrAbortHandler)
 	}

@@ -28,8 +28,8 @@ const (
 	maxChunkBytes = 512 << 10
 	// A destination applies its part in one go, so no part has more entries than this.
 	maxPartEntries = 512
-	// Further parts wait while so many entries are on their way. All parts at once
-	// would stop every lane of a small cluster at the same moment.
+	// On a shard that is being written to, further parts wait while so many entries are on their
+	// way. All parts at once would stop every lane of a small cluster at the same moment.
 	entriesInFlight = 200
 	// A scan's first chunk is one slice, and each is so many times the last until they
 	// are full. All sources start together, before any destination could pace them.
@@ -41,8 +41,9 @@ const (
 
 // scanner is what a leader knows of a scan that it is running.
 type scanner struct {
-	busy   bool // with a chunk
-	rows   int  // of the last chunk, or 0 to start small
+	busy   bool   // with a chunk
+	rows   int    // of the last chunk, or 0 to start small
+	lsn    uint64 // when the last chunk's first slice was read
 	nextAt time.Duration
 }
 
@@ -50,7 +51,7 @@ type scanner struct {
 type chunk struct {
 	*scanner
 	build    *build
-	lsn      uint64 // when its first slice was read
+	inUse    bool // the shard has been written to since the last chunk
 	progress *wire.Scan
 	entries  map[uint32][]*wire.Effect // by destination
 	read     int
@@ -81,7 +82,8 @@ func (l *leader) startScans() {
 // beginChunk may have waited long for its turn. If the build has gone meanwhile, so
 // may its shards, and a chunk for those would hold up the lane's other scans until its timeout.
 func (l *leader) beginChunk(b *build, s *scanner, finish func()) {
-	c := &chunk{scanner: s, build: b, lsn: l.state.Lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish}
+	c := &chunk{scanner: s, build: b, inUse: l.state.Lsn != s.lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish}
+	s.lsn = l.state.Lsn
 	if topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING {
 		l.readSlice(c)
 	} else {
@@ -137,7 +139,7 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 	unsent, waiting, entries, failed := slices.Concat(ranges[first:], ranges[:first]), 0, 0, false
 	var send func()
 	send = func() {
-		for ; len(unsent) > 0 && entries < entriesInFlight && !failed; unsent = unsent[1:] {
+		for ; len(unsent) > 0 && (entries < entriesInFlight || !c.inUse) && !failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
 			if !part.Done && len(part.Entries) == 0 {
 				continue

@@ -57,6 +57,7 @@ func (l *leader) takeChunk(req *shard.Request, source int, chunk *wire.Chunk) {
 		wait := l.pace.end(l.term.Now())
 		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(wait.Microseconds())}}})
 		if chunk.Done {
+			l.indexer.feeds[source].refreshAt = 0
 			l.indexer.await(source, chunk.Lsn, nil)
 		}
 	})

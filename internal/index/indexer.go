@@ -13,6 +13,8 @@ const (
 	// Each source is fetched from this often. Changes do not wait for it, as they
 	// are pushed, but reported lag does.
 	refreshInterval = 500 * time.Millisecond
+	// Until a source is scanned nobody asks for lag or leases, and its subscription need only not lapse.
+	scanningRefresh = 3 * refreshInterval
 	// While there is a backlog, the sources hear of it this often.
 	urgentInterval = 100 * time.Millisecond
 	fetchTimeout   = 2 * time.Second
@@ -139,6 +141,9 @@ func (x *indexer) refresh(s *source) {
 	phase := time.Duration(topology.Squad(x.term.View().Shard(s.shard).GetPreferredLeader())) * refreshInterval * 382 / 1000
 	past := time.Duration((uint64(x.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
 	s.refreshAt = x.term.Now() + refreshInterval - past
+	if x.state.ScanEnds[s.position] == 0 {
+		s.refreshAt += scanningRefresh - refreshInterval
+	}
 	if !s.fetching && !s.refreshing {
 		s.refreshing = true
 		x.call(s, &wire.Fetch{Routine: s.inStep}, func() { s.refreshing = false })

@@ -16,7 +16,7 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 - *Two machines take turns at being away,* since a pledge matters only if it is given, outlived and then leaned on. The gate's and the pledges'
   messages may also come seconds late, twice, or to a later run, which is worse than the transport does.
 
-**Planted bugs** (`./test.sh planted`) measure the schedules, and changed them four times.
+**Planted bugs** (`./test.sh planted`) measure the schedules, and changed them five times.
 
 | Planted bug | First seed that caught it | What was changed | Afterwards |
 |---|---|---|---|
@@ -24,8 +24,12 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 | A frozen witness vouches | none in 20,000 | A thawed node read all that it had missed, and so knew better. Now that is lost half the time. | 184 |
 | A token is lost in a refill | none in 8 minutes of a busy machine | Some clients move the same few orders about, and ask for filtered pages. | 169 |
 | A floor outlives its store | 5,867 | Machines are lost during restarts and moves. | 68 |
+| A removed replica returns | none in 20,000, once pledges had replaced witnesses | Each start looks for a replica that would be made again. | 4 |
 
-The last change also found five real bugs in the next 12,000 schedules, after 8,000 had passed.
+The fourth change also found five real bugs in the next 12,000 schedules, after 8,000 had passed.
+
+A pledge that sets no floor was planted too, and dropped: several thousand schedules did not show it, since a witness that can take a
+pledge mostly has the entries a moment later. Only the model holds that rule.
 
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
 being handed over or a link was still stalled, and chose a dead node five times running.

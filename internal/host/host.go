@@ -72,7 +72,7 @@ type Config struct {
 	// Postpone, if set, is the lane.Loop's.
 	Postpone func() bool
 	// Applying, if set, sees each entry before it is applied.
-	Applying func(shard uint32, e *raftpb.Entry)
+	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
 	// CourierAbove may be lowered, to have a cluster of few nodes use couriers.
 	CourierAbove int
 }

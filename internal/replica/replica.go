@@ -294,7 +294,7 @@ func (r *replica) deliver(messages []*raftpb.Message) {
 func (r *replica) apply(m *raftpb.Message) {
 	for _, e := range m.Entries {
 		if r.set.Applying != nil {
-			r.set.Applying(r.shard, e)
+			r.set.Applying(r.shard, r.id, e)
 		}
 		if e.GetTerm() != r.applied.Term {
 			r.machine.Begin(e.GetTerm())

@@ -52,7 +52,7 @@ type Site struct {
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
 	// Applying, if set, sees each entry before it is applied.
-	Applying func(shard uint32, e *raftpb.Entry)
+	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
 }

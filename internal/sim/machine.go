@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,8 @@ type disk struct {
 	view   *api.Delta
 	files  *vfs.MemFS
 	engine *memkv.Engine
+	// used holds the replicas that have applied an entry here.
+	used map[uint64]bool
 }
 
 // process is one run of a node.
@@ -64,13 +67,14 @@ type process struct {
 }
 
 func (w *world) newDisk() *disk {
-	return &disk{store: w.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: memkv.New()}
+	return &disk{store: w.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: memkv.New(), used: map[uint64]bool{}}
 }
 
 // image returns the disk as a loss of power at this instant would leave it.
 func (m *machine) image() *disk {
 	d := *m.disk
 	d.files, d.engine = d.files.CrashClone(vfs.CrashCloneCfg{}), d.engine.Crash(m.rand)
+	d.used = maps.Clone(d.used)
 	return &d
 }
 
@@ -109,6 +113,7 @@ func (m *machine) start(run uint64) {
 	m.note("%s starts as node %d", m, d.node)
 	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d)}
 	m.process, m.dark, m.homes[d.node] = p, false, m
+	p.checkDeleted(d)
 	p.host = host.New(host.Config{
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),

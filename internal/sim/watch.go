@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/catalog"
 	"github.com/ledgerline/ledgerline/internal/index"
 	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -61,12 +63,25 @@ func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []b
 	return w
 }
 
-func (p *process) applying(id uint32, e *raftpb.Entry) {
+func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
+	p.machine.disk.used[replica] = true
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
 	if first, ok := entries[e.GetIndex()]; ok && first != digest {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
 	}
 	entries[e.GetIndex()] = digest
+}
+
+// checkDeleted finds a replica that a start would make again, empty. It would then
+// answer at the gate as if it had never held anything, which seldom shows otherwise.
+func (p *process) checkDeleted(d *disk) {
+	for _, s := range d.view.Shards {
+		for _, m := range s.Members {
+			if d.used[m.Replica] && !slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return l.ID() == m.Replica }) {
+				p.fail("%s has deleted its replica of shard %d, which its saved catalog still lists", p.machine, s.Id)
+			}
+		}
+	}
 }
 
 func (w *watched) State() []byte {

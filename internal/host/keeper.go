@@ -27,6 +27,7 @@ type keeper struct {
 	courier    route.Courier
 	logs       *raftlog.Writer
 	log        *raftlog.Log
+	work       uint64 // commands and confirmations, up to the last tick
 	compacting bool
 }
 
@@ -62,12 +63,26 @@ func (k *keeper) start() {
 		}
 	}
 	k.lane.Every(shard.TickInterval, func() {
-		k.monitor.Tick(k.Now())
+		k.tickMonitor()
 		k.router.Tick()
 		k.courier.PassOn(k)
 		k.agent.Tick()
 		k.compact()
 	})
+}
+
+// tickMonitor has the node beat briskly while it has much work, and keeps up with it.
+func (k *keeper) tickMonitor() {
+	const busyWork, keepingUp = 25, 2 * time.Millisecond
+	stats := k.host.Stats()
+	work := stats.Commands + stats.Confirms
+	brisk := work-k.work >= busyWork && stats.LaneDelay < keepingUp
+	k.work = work
+	k.monitor.SetBrisk(brisk)
+	k.monitor.Tick(k.Now())
+	if brisk {
+		k.After(liveness.BriskInterval, func() { k.monitor.Tick(k.Now()) })
+	}
 }
 
 // compact drops the log's oldest segments. An entry may go only when the state

@@ -30,7 +30,7 @@ func (d *disk) stuck(now time.Duration) bool { return d.raising && now-d.raisedA
 
 func (m *Monitor) raiseGeneration(now time.Duration) {
 	d, syncs := &m.disk, m.events.Syncs()
-	if d.raising || d.synced > d.found && syncs == d.ownSync && now-d.raisedAt < idleInterval {
+	if d.raising || now-d.raisedAt < Interval*3/4 || d.synced > d.found && syncs == d.ownSync && now-d.raisedAt < idleInterval {
 		return
 	}
 	d.raising, d.raisedAt, d.ownSync = true, now, syncs+1

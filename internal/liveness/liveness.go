@@ -17,7 +17,7 @@ const (
 	// DefaultSilence forgives two lost beats, or one retransmission by TCP.
 	DefaultSilence = 350 * time.Millisecond
 	// A longer gap between ticks is a pause of this node.
-	pauseAfter = 2 * Interval
+	pauseAfter = Interval
 	// A peer that shares no shard with this node is beaten for this long after it asked.
 	wantedFor = 3 * time.Second
 )
@@ -71,12 +71,17 @@ type Monitor struct {
 	lastBeat time.Duration
 	stopping bool
 	disk     disk
+
+	brisk, saidBrisk bool
+	// Between two beats of a peer that was beating briskly.
+	longestGap, longestGapAt time.Duration
 }
 
 type watched struct {
 	Peer
 	node        uint32
 	sharesShard bool
+	brisk       bool
 	wantedUntil time.Duration
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
@@ -103,7 +108,7 @@ func (m *Monitor) Watch(nodes []uint32, now time.Duration) {
 	}
 }
 
-// Tick must be called twice in each Interval.
+// Tick must be called at least twice in each Interval.
 func (m *Monitor) Tick(now time.Duration) {
 	if gap := now - m.lastTick; gap > pauseAfter {
 		m.paused(gap, now)
@@ -117,13 +122,15 @@ func (m *Monitor) Tick(now time.Duration) {
 		return unwanted
 	})
 	for _, p := range m.peers {
-		if now-p.heardAt > m.silence {
+		if now-p.heardAt > m.patience(p, now) {
 			m.setDown(p, true, now)
 		}
 	}
-	if now-m.lastBeat >= Interval*3/4 {
+	due := now-m.lastBeat >= Interval*3/4
+	if due || m.brisk || m.saidBrisk {
 		m.beatAll(now)
-	} else {
+	}
+	if !due {
 		m.raiseGeneration(now)
 	}
 }
@@ -136,7 +143,10 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 		m.setDown(p, true, now) // Whatever it led, it no longer does.
 		p.earlierGeneration = p.generation
 	}
-	p.run, p.heardAt = beat.Run, now
+	if p.brisk && !restarted {
+		m.noteGap(now-p.heardAt, now)
+	}
+	p.run, p.heardAt, p.brisk = beat.Run, now, beat.Brisk
 	if beat.Wanted {
 		p.wantedUntil = now + wantedFor
 	}
@@ -187,7 +197,7 @@ func (m *Monitor) paused(gap, now time.Duration) {
 }
 
 func (m *Monitor) beatAll(now time.Duration) {
-	m.lastBeat = now
+	m.lastBeat, m.saidBrisk = now, m.brisk
 	if m.disk.stuck(now) {
 		return // Others lead better than a node that cannot sync.
 	}
@@ -198,7 +208,7 @@ func (m *Monitor) beatAll(now time.Duration) {
 
 func (m *Monitor) beat(p *watched, now time.Duration) {
 	m.events.Send(p.node, &wire.Beat{
-		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping,
+		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping, Brisk: m.saidBrisk,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
 		EarlierGeneration: p.earlierGeneration,
 	})

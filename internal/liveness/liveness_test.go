@@ -57,6 +57,27 @@ func TestAPeerIsDownWhenSilentOrDeaf(t *testing.T) {
 	}
 }
 
+func TestABriskPeerIsMissedSoonerUnlessItHasLatelyBeenLate(t *testing.T) {
+	const soon = DefaultSilence * 4 / 7
+	brisk := &wire.Beat{Run: 20, Hearing: true, Brisk: true}
+	n := newNode()
+	for i, want := range []bool{true, false} { // The first silence is the lateness.
+		n.live(time.Second, brisk)
+		if n.live(soon, nil); n.peers[2].Down != want {
+			t.Fatalf("after silence %d, down is %v", i, !want)
+		}
+	}
+	n.live(time.Minute, brisk)
+	n.live(Interval/2, &wire.Beat{Run: 20, Hearing: true})
+	if n.live(soon, nil); n.peers[2].Down {
+		t.Error("a peer that said it would slow down is down")
+	}
+	n.live(Interval, brisk)
+	if n.live(soon, nil); !n.peers[2].Down {
+		t.Error("the lateness is not forgotten")
+	}
+}
+
 func TestANodeDoesNotBlameItsPeersForItsOwnPause(t *testing.T) {
 	n := newNode()
 	n.now += time.Minute

@@ -1208,7 +1208,9 @@ type Beat struct {
 	// The run of the receiver that the sender last heard.
 	HeardRun uint64 `protobuf:"fixed64,7,opt,name=heard_run,json=heardRun,proto3" json:"heard_run,omitempty"`
 	// The sender is about to stop, and wants no leadership.
-	Stopping      bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The sender is busy, and its next beat will follow soon.
+	Brisk         bool `protobuf:"varint,9,opt,name=brisk,proto3" json:"brisk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1288,6 +1290,13 @@ func (x *Beat) GetHeardRun() uint64 {
 func (x *Beat) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *Beat) GetBrisk() bool {
+	if x != nil {
+		return x.Brisk
 	}
 	return false
 }
@@ -1392,7 +1401,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xd2\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xe8\x01\n" +
 	"\x04Beat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
@@ -1402,7 +1411,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12-\n" +
 	"\x12earlier_generation\x18\x06 \x01(\x04R\x11earlierGeneration\x12\x1b\n" +
 	"\theard_run\x18\a \x01(\x06R\bheardRun\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstoppingB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\bstopping\x18\b \x01(\bR\bstopping\x12\x14\n" +
+	"\x05brisk\x18\t \x01(\bR\x05briskB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once

@@ -416,6 +416,7 @@ func (m *Beat) CloneVT() *Beat {
 	r.EarlierGeneration = m.EarlierGeneration
 	r.HeardRun = m.HeardRun
 	r.Stopping = m.Stopping
+	r.Brisk = m.Brisk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -991,6 +992,9 @@ func (this *Beat) EqualVT(that *Beat) bool {
 		return false
 	}
 	if this.Stopping != that.Stopping {
+		return false
+	}
+	if this.Brisk != that.Brisk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2041,6 +2045,16 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Brisk {
+		i--
+		if m.Brisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Stopping {
 		i--
 		if m.Stopping {
@@ -2532,6 +2546,9 @@ func (m *Beat) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Stopping {
+		n += 2
+	}
+	if m.Brisk {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5108,6 +5125,26 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Brisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Brisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7689,6 +7726,26 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stopping = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Brisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Brisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,13 +71,16 @@ func (k *keeper) start() {
 	})
 }
 
-// tickMonitor has the node beat briskly while it has much work, and keeps up with it.
+// tickMonitor tells the monitor how much work the node has, and whether it keeps up with it.
 func (k *keeper) tickMonitor() {
 	const busyWork, keepingUp = 25, 2 * time.Millisecond
 	stats := k.host.Stats()
 	work := stats.Commands + stats.Confirms
 	brisk := work-k.work >= busyWork && stats.LaneDelay < keepingUp
 	k.work = work
+	if stats.LaneDelay >= k.host.workers[0].admission.shedAfter {
+		k.monitor.NoteBacklog(k.Now())
+	}
 	k.monitor.SetBrisk(brisk)
 	k.monitor.Tick(k.Now())
 	if brisk {

@@ -35,7 +35,9 @@ type Peer struct {
 	// Fate is set once its store will never answer again.
 	Fate     Fate
 	Stopping bool
-	// Since is when it last came up.
+	// Behind means that it says it has a backlog of work.
+	Behind bool
+	// Since is when it last came up, or got through such a backlog.
 	Since time.Duration
 }
 
@@ -72,6 +74,7 @@ type Monitor struct {
 	stopping bool
 	disk     disk
 
+	behindUntil      time.Duration
 	brisk, saidBrisk bool
 	// Between two beats of a peer that was beating briskly.
 	longestGap, longestGapAt time.Duration
@@ -159,6 +162,10 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 		p.Heard, p.Fate, p.Stopping = true, 0, beat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
+	if p.Behind != beat.Behind {
+		p.Behind, p.Since = beat.Behind, now
+		m.events.Changed(node, p.Peer)
+	}
 	m.compareGenerations(p, beat)
 	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
 	if restarted {
@@ -182,6 +189,9 @@ func (m *Monitor) Lost(node uint32, fate Fate, now time.Duration) {
 		m.events.Changed(node, p.Peer)
 	}
 }
+
+// NoteBacklog has the peers told, for a while, that this node is behind with its work.
+func (m *Monitor) NoteBacklog(now time.Duration) { m.behindUntil = now + 5*Interval }
 
 // Stop tells the peers to hand this node no leadership.
 func (m *Monitor) Stop(now time.Duration) {
@@ -208,7 +218,7 @@ func (m *Monitor) beatAll(now time.Duration) {
 
 func (m *Monitor) beat(p *watched, now time.Duration) {
 	m.events.Send(p.node, &wire.Beat{
-		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping, Brisk: m.saidBrisk,
+		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping, Brisk: m.saidBrisk, Behind: now < m.behindUntil,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
 		EarlierGeneration: p.earlierGeneration,
 	})

@@ -67,6 +67,9 @@ func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
 			r.heardAt = r.set.Lane.Now()
 		}
 	case raftpb.MsgHeartbeatResp:
+		if r.term != nil && !r.term.mayProbe(w.From) {
+			return
+		}
 		r.probing = true
 	case raftpb.MsgAppResp:
 		if r.term != nil && r.term.holdAck(w) {

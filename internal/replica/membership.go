@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -25,7 +26,8 @@ const (
 	// On a busy shard that comes and goes, so it is reported healthy for a while after.
 	healthyFor = time.Second
 	// A node gets leadership back once it has been up for this long.
-	settleTime = 2 * time.Second
+	settleTime    = 2 * time.Second
+	handBackSteps = 19
 
 	unsealed = math.MaxUint64
 )
@@ -124,9 +126,17 @@ func (t *term) move(now time.Duration) {
 		}
 		return
 	}
-	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && now-r.set.Peer(next.Node).Since >= settleTime {
+	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && t.settled(next.Node, now) {
 		t.handOver(now, next)
 	}
+}
+
+// settled reports whether a node may have leadership back. This shard's log is no
+// guide: a node that has just returned is busy applying all its shards' logs.
+// They go back in steps, since a new leader starts with cold caches.
+func (t *term) settled(node uint32, now time.Duration) bool {
+	peer := t.r.set.Peer(node)
+	return !peer.Behind && now-peer.Since >= settleTime+time.Duration(t.r.shard%handBackSteps)*shard.TickInterval
 }
 
 // seal logs an empty entry after a change is applied. Whoever syncs that entry

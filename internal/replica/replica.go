@@ -105,10 +105,10 @@ func (r *replica) startRaft() {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             256 << 10,
+		MaxSizePerMsg:             64 << 10,
 		MaxCommittedSizePerReady:  1 << 20,
 		MaxInflightMsgs:           256,
-		MaxInflightBytes:          2 << 20,
+		MaxInflightBytes:          512 << 10, // A node that returns is sent this for each of its shards at once.
 		Logger:                    raftLogger{r},
 	})
 	if err != nil {

@@ -62,6 +62,7 @@ type follower struct {
 	tracker.Progress // as of the last tick
 	stalled          bool
 	confirmed        uint64 // the last round that it acknowledged
+	probeAt          time.Duration
 	healthyUntil     time.Duration
 }
 
@@ -175,6 +176,17 @@ func (t *term) follower(id uint64) *follower {
 		t.followers[id] = f
 	}
 	return f
+}
+
+// mayProbe paces the answers to heartbeats that Raft gets to see. It sends a follower
+// that is behind a full message for each, and one that thaws answers a hundred at once.
+func (t *term) mayProbe(id uint64) bool {
+	f, now := t.follower(id), t.Now()
+	if now < f.probeAt {
+		return false
+	}
+	f.probeAt = now + shard.TickInterval/2
+	return true
 }
 
 // prepare finishes a message to a follower, and reports whether to send it.

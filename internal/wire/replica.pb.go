@@ -1210,7 +1210,9 @@ type Beat struct {
 	// The sender is about to stop, and wants no leadership.
 	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender is busy, and its next beat will follow soon.
-	Brisk         bool `protobuf:"varint,9,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	Brisk bool `protobuf:"varint,9,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	// The sender has a backlog of work, and is in no state to take leadership back.
+	Behind        bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,13 @@ func (x *Beat) GetStopping() bool {
 func (x *Beat) GetBrisk() bool {
 	if x != nil {
 		return x.Brisk
+	}
+	return false
+}
+
+func (x *Beat) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -1401,7 +1410,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xe8\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\x80\x02\n" +
 	"\x04Beat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
 	"\n" +
@@ -1412,7 +1421,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x12earlier_generation\x18\x06 \x01(\x04R\x11earlierGeneration\x12\x1b\n" +
 	"\theard_run\x18\a \x01(\x06R\bheardRun\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x12\x14\n" +
-	"\x05brisk\x18\t \x01(\bR\x05briskB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x05brisk\x18\t \x01(\bR\x05brisk\x12\x16\n" +
+	"\x06behind\x18\n" +
+	" \x01(\bR\x06behindB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once

@@ -417,6 +417,7 @@ func (m *Beat) CloneVT() *Beat {
 	r.HeardRun = m.HeardRun
 	r.Stopping = m.Stopping
 	r.Brisk = m.Brisk
+	r.Behind = m.Behind
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -995,6 +996,9 @@ func (this *Beat) EqualVT(that *Beat) bool {
 		return false
 	}
 	if this.Brisk != that.Brisk {
+		return false
+	}
+	if this.Behind != that.Behind {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2045,6 +2049,16 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Behind {
+		i--
+		if m.Behind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Brisk {
 		i--
 		if m.Brisk {
@@ -2549,6 +2563,9 @@ func (m *Beat) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Brisk {
+		n += 2
+	}
+	if m.Behind {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5145,6 +5162,26 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Brisk = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Behind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7746,6 +7783,26 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Brisk = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Behind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

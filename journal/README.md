@@ -6,7 +6,9 @@ machines, and each file says how far to trust its own.
 **Indexes**
 - [feeding-the-indexes](feeding-the-indexes.md): a fetch is also a subscription, and a change is shown before it is logged.
 - [marks-or-checks](marks-or-checks.md): mark a row when it leaves, and keep the ends of values in memory.
-- [hot-values-and-overload](hot-values-and-overload.md): spreading, back-pressure, pacing a backfill, and shedding.
+- [hot-values](hot-values.md): spreading, sharing a page, and relays instead of reads from followers.
+- [overload](overload.md): an allowance for each lane, back-pressure, and long outages.
+- [first-backfill](first-backfill.md): the first pacing of a backfill.
 - [verifying-an-index](verifying-an-index.md): a difference is drift only if its record stood still.
 
 **The store**

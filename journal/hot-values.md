@@ -37,7 +37,7 @@ so every base shard would have to log the change, and the buckets would have to 
 
 ## The page of a spread value
 
-At first the first bucket asked each of the 31 others for a whole page, for every query: 1,600 rows and 32 confirm rounds to return 50 rows. We tried two cures.
+At first the first bucket asked each of the 31 others for a whole page, for every query: 1,600 rows and 32 confirm rounds to return 50 rows. We tried two cures, and switched each off for the comparison.
 
 - **Ask for a share.** Rows fall into buckets by hash, so a bucket is asked for 9 rows, not 50. If it may have more of the page, it is asked again from the start.
   Going on from its last row would save a little, but a token's record could move between the two readings.
@@ -51,7 +51,7 @@ At first the first bucket asked each of the 31 others for a whole page, for ever
 | **Both** | 18, 21; 365, 354 | 15, 14; 399, 375 |
 
 The left column's p99 says more about the machine's stalls than about the designs. The gap has a price at the median: 4.6 ms instead of 2.3, at 600 a second.
-It also made a lone caller wait after each of its own pages, 9.9 ms instead of about 1. So a gap now ends early if nobody else is asking.
+It also made a lone caller wait after each of its own pages, which took 9.9 ms where an unspread value's took 0.44. So a gap now ends early if nobody else is asking.
 Queries with tokens are not shared, and each still reads every bucket.
 
 ## A value that is much read
@@ -63,6 +63,17 @@ The same message each way can carry the page itself. So a **relay** lets identic
 any replica of any shard of the index can be one; and there can be as many as the load needs. Pages tell the client how many there are, and that ends with the load.
 The price is a hop and a gap for each query, and no help for queries that differ.
 
-RELAYS
+One merchant had 92% of the queries, on 6 nodes with one lane each (b799fee, one run each):
 
-Our first client forgot its relays at any error. Under overload that sent everything back to the first bucket, which then refused more. Now a refusal leaves the hint alone.
+| Queries a second | Busiest node, without → with relays | Median, ms | p99, ms |
+|---|--:|--:|--:|
+| 30,000 | 95% → 66% of a core | 1.3 → 1.8 | 4.8 → 5.1 |
+| 45,000 | 98% → 67% | 3.2 → 2.6 | 28 → 27 |
+
+So relays move the work, at about the same total. We could not show a higher peak: beyond that the generator was the limit, and could not read its replies.
+
+**The larger gain was at the leader itself.** Before f23fa2d the run at 30,000 collapsed, with relays or without: half of the queries failed, and it did not recover. The profile was full of row checks,
+so the slow leader had evidently lost its leases, checked every row of every page, and got slower still. Relays never began, since it now served too few queries for the value to count as hot. So any shard shares
+identical queries once 32 pages wait for their confirm round.
+
+Our first client forgot its relays at any error, so overload would send everything back to the first bucket. Now a refusal leaves the hint alone.

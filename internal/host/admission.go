@@ -20,8 +20,9 @@ import (
 
 const (
 	defaultShedAfter = 8 * time.Millisecond
-	// A lookup waits at every hop, so while there are lookups the delay is steered to a fraction of that.
-	lookupsTighten = 4
+	// A lookup waits at every hop, so while there are lookups the delay is steered to a fraction
+	// of that. Without any it may be as many times more: a bulk load makes its own queue, and limits it too.
+	leeway = 4
 	// A hiccup is not overload: an allowance is set after so many ticks in a row at
 	// the full delay, or after more of them at less.
 	patienceTicks = 4
@@ -86,9 +87,9 @@ func (a *admission) tick(now, delay time.Duration) {
 	a.tickedAt = now
 	a.lookups.measure(ticks)
 	a.writes.measure(ticks)
-	offered, target := a.lookups.offered+a.writes.offered, a.shedAfter
+	offered, target := a.lookups.offered+a.writes.offered, a.shedAfter*leeway
 	if a.lookups.offered >= 1 {
-		target /= lookupsTighten
+		target = a.shedAfter / leeway
 	}
 	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
 	ticks = min(ticks, patienceTicks/2)

@@ -145,3 +145,14 @@ func TestALaneThatSeldomGetsToTickStillShedsAtOnce(t *testing.T) {
 		t.Error("more than a few ticks' work may queue")
 	}
 }
+
+func TestABulkLoadMayQueueForLonger(t *testing.T) {
+	c := newCrowd(t)
+	for range 100 {
+		if c.admit(write) != nil {
+			t.Fatal("a write is refused")
+		}
+		c.now += shard.TickInterval
+		c.admission.tick(c.now, 2*defaultShedAfter)
+	}
+}

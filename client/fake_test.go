@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -191,7 +192,7 @@ func (n fakeNode) serve(conn *framed.Conn) {
 	if conn.ReceiveGreeting(&api.DirectHello{}) != nil || conn.SendGreeting(&api.DirectReply{}) != nil {
 		return
 	}
-	for out := rpc.NewOutbox(); conn.Drain(out) == nil; {
+	for out := outbox.New(); conn.Drain(out) == nil; {
 		req, reply := &api.DirectRequest{}, &api.DirectReply{}
 		if message, err := conn.Receive(maxRequestBytes + 1024); err != nil || req.UnmarshalVT(message) != nil {
 			return

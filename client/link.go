@@ -10,7 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
 const (
@@ -71,7 +71,7 @@ type link struct {
 	hangUp   context.CancelCauseFunc
 	redialAt time.Time
 	waiting  map[uint64]inbox
-	queue    *rpc.Outbox
+	queue    *outbox.Queue
 	lastID   uint64
 
 	watchdog *time.Timer
@@ -84,12 +84,12 @@ type link struct {
 // stream is a connection with its own queue, so that a late flush cannot lose the next one's requests.
 type stream struct {
 	conn  *framed.Conn
-	queue *rpc.Outbox
+	queue *outbox.Queue
 }
 
 func (c *Client) link(node uint32) *link {
 	return c.links.get(node, func() *link {
-		l := &link{client: c, node: node, queue: rpc.NewOutbox(), waiting: map[uint64]inbox{}}
+		l := &link{client: c, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
 		l.watchdog = time.AfterFunc(hangUpAfter, l.watch)
 		l.watchdog.Stop()
 		return l
@@ -278,5 +278,5 @@ func (l *link) fail(node *api.Node, cause error) {
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
 	l.pinged = false
-	l.queue = rpc.NewOutbox()
+	l.queue = outbox.New()
 }

@@ -41,5 +41,5 @@ func (d *Disk) Watch(ctx context.Context) {
 func blocksRead() int64 {
 	var u syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // It fails only for a bad argument.
-	return int64(u.Inblock)
+	return int64(u.Inblock)                        //nolint:unconvert // It is narrower on 32-bit machines.
 }

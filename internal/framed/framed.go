@@ -19,8 +19,8 @@ import (
 	"net"
 	"sync"
 
+	"github.com/ledgerline/ledgerline/internal/outbox"
 	"github.com/ledgerline/ledgerline/internal/poller"
-	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
 // The first byte says who is calling.
@@ -142,8 +142,8 @@ func (c *Conn) ReceiveGreeting(greeting interface{ UnmarshalVT([]byte) error }) 
 }
 
 // Put queues a message, all of which fill must write. It wakes nobody.
-func Put(outbox *rpc.Outbox, size int, fill func(message []byte)) {
-	outbox.PutQuietly(lengthBytes+size, func(piece []byte) {
+func Put(queue *outbox.Queue, size int, fill func(message []byte)) {
+	queue.PutQuietly(lengthBytes+size, func(piece []byte) {
 		binary.BigEndian.PutUint32(piece, uint32(size))
 		fill(piece[lengthBytes:])
 	})
@@ -151,44 +151,44 @@ func Put(outbox *rpc.Outbox, size int, fill func(message []byte)) {
 
 // TryDrain never blocks. It reports whether all that was queued is with the
 // kernel. If not, the caller wakes the outbox, and Pump does the rest.
-func (c *Conn) TryDrain(outbox *rpc.Outbox) bool {
-	if outbox.Bytes() > maxEagerBytes || !c.draining.TryLock() {
+func (c *Conn) TryDrain(queue *outbox.Queue) bool {
+	if queue.Bytes() > maxEagerBytes || !c.draining.TryLock() {
 		return false
 	}
 	defer c.draining.Unlock()
-	return !c.socket.behind() && c.writeBatch(outbox) == nil && !c.socket.behind() && outbox.Bytes() == 0
+	return !c.socket.behind() && c.writeBatch(queue) == nil && !c.socket.behind() && queue.Bytes() == 0
 }
 
 // Drain returns once all that was queued is with the kernel.
-func (c *Conn) Drain(outbox *rpc.Outbox) error {
+func (c *Conn) Drain(queue *outbox.Queue) error {
 	c.draining.Lock()
 	defer c.draining.Unlock()
 	for {
-		if err := c.socket.flush(); err != nil || outbox.Bytes() == 0 {
+		if err := c.socket.flush(); err != nil || queue.Bytes() == 0 {
 			return err
 		}
-		if err := c.writeBatch(outbox); err != nil {
+		if err := c.writeBatch(queue); err != nil {
 			return err
 		}
 	}
 }
 
 // Pump drains an outbox whenever it is woken, until that fails or the context ends.
-func (c *Conn) Pump(ctx context.Context, outbox *rpc.Outbox) error {
+func (c *Conn) Pump(ctx context.Context, queue *outbox.Queue) error {
 	for {
-		if err := c.Drain(outbox); err != nil {
+		if err := c.Drain(queue); err != nil {
 			return err
 		}
 		select {
-		case <-outbox.Ready():
+		case <-queue.Ready():
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
 }
 
-func (c *Conn) writeBatch(outbox *rpc.Outbox) error {
-	batch, ok := outbox.Take()
+func (c *Conn) writeBatch(queue *outbox.Queue) error {
+	batch, ok := queue.Take()
 	if !ok {
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/buffers"
 )
 
 const usualReplyBytes = 16 << 10
@@ -65,8 +65,8 @@ func public(err error, otherwise api.Error_Code) *api.Error {
 type appender interface{ appendJSON(dst []byte) []byte }
 
 func send(w http.ResponseWriter, status int, reply any) {
-	buffer := rpc.Buffers.Get(usualReplyBytes)
-	defer rpc.Buffers.Put(buffer)
+	buffer := buffers.Pool.Get(usualReplyBytes)
+	defer buffers.Pool.Put(buffer)
 	var body []byte
 	var err error
 	if a, ok := reply.(appender); ok {

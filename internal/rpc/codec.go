@@ -1,5 +1,5 @@
-// Package rpc is how Ledgerline uses gRPC: a codec without reflection, errors
-// that keep their code, and a queue that batches the messages of a stream.
+// Package rpc is how Ledgerline uses gRPC: a codec without reflection, and errors
+// that keep their code.
 package rpc
 
 import (
@@ -7,13 +7,16 @@ import (
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/ledgerline/internal/buffers"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
 // Raw receives a message undecoded, in memory that is never used again.
 type Raw []byte
 
-// Codec is plain protobuf on the wire. Besides messages, it sends a Batch as it
-// is and receives into a *Raw.
+// Codec is plain protobuf on the wire. Besides messages, it sends an outbox.Batch
+// as it is and receives into a *Raw.
 type Codec struct{}
 
 // Name is that of the standard codec, which this one can talk to.
@@ -24,8 +27,8 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	var data []byte
 	var err error
 	switch v := v.(type) {
-	case Batch:
-		return mem.BufferSlice{mem.NewBuffer(v.data, Buffers)}, nil
+	case outbox.Batch:
+		return mem.BufferSlice{mem.NewBuffer(v.Buffer(), buffers.Pool)}, nil
 	case interface{ MarshalVT() ([]byte, error) }:
 		data, err = v.MarshalVT()
 	case proto.Message:

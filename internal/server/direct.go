@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
 // With this much unsent, a stream is not read until its client reads.
@@ -33,7 +33,7 @@ func (r records) Direct(stream api.Records_DirectServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	s := &directStream{stream: stream, sent: make(chan struct{}, 1)}
-	s.outbox, s.end = rpc.NewOutbox(), end
+	s.outbox, s.end = outbox.New(), end
 	s.enqueue = func(size int, fill func([]byte)) {
 		s.outbox.Put(1+protowire.SizeBytes(size), func(piece []byte) {
 			fill(piece[len(protowire.AppendVarint(append(piece[:0], repliesTag), uint64(size))):])

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/framed"
 	"github.com/ledgerline/ledgerline/internal/metrics"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -71,7 +72,7 @@ func (g guest) reply() *api.DirectReply {
 
 // ask sends some gets and then a ping, and returns the replies that precede the ping's.
 func (g guest) ask(gets int) (replies []*api.DirectReply) {
-	out := rpc.NewOutbox()
+	out := outbox.New()
 	for id := range gets + 1 {
 		req := &api.DirectRequest{}
 		if id < gets {
@@ -190,7 +191,7 @@ func FuzzDirectRequest(f *testing.F) {
 			return
 		}
 		replies := 0
-		s := &session{host: host, requests: metrics.NewRequests(), outbox: rpc.NewOutbox(), enqueue: func(int, func([]byte)) { replies++ }}
+		s := &session{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
 		s.caller.Trusted = true
 		s.submit(req)
 		if host.answerAll(nil); replies != 1 {

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/access"
 	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -35,7 +35,7 @@ type session struct {
 	host     Host
 	requests *metrics.Requests
 	caller   access.Caller
-	outbox   *rpc.Outbox
+	outbox   *outbox.Queue
 	// enqueue has a reply of some size written into the outbox.
 	enqueue func(size int, fill func(message []byte))
 	end     context.CancelCauseFunc

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
 // Guest is a client's framed connection. The node's loop reads and writes it along with the links.
@@ -17,7 +17,7 @@ type Guest struct {
 	*framed.Conn
 	// TLS is nil on a plain connection.
 	TLS    *tls.ConnectionState
-	Outbox *rpc.Outbox
+	Outbox *outbox.Queue
 
 	t         *Transport
 	raw       net.Conn
@@ -29,7 +29,7 @@ func (t *Transport) serveGuest(raw net.Conn, serving *tls.Config, host func(*Gue
 	life, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	if conn, state, err := framed.Accept(life, raw, serving); err == nil {
-		host(&Guest{Conn: conn, TLS: state, Outbox: rpc.NewOutbox(), t: t, raw: raw, admitted: admitted})
+		host(&Guest{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
 	}
 }
 

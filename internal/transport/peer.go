@@ -6,7 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
 // maxQueuedBytes bounds what waits for one peer. Frames beyond it are dropped.
@@ -17,7 +17,7 @@ type peer struct {
 	t  *Transport
 	id uint32
 
-	outbox    *rpc.Outbox
+	outbox    *outbox.Queue
 	unflushed atomic.Bool
 	// current is the connection that frames are sent by, and offered the peer's last dial. Either may be nil.
 	current, offered atomic.Pointer[connection]
@@ -44,7 +44,7 @@ type sighting struct {
 }
 
 func newPeer(t *Transport, id uint32) *peer {
-	return &peer{t: t, id: id, outbox: rpc.NewOutbox(), greeted: make(chan struct{}, 1)}
+	return &peer{t: t, id: id, outbox: outbox.New(), greeted: make(chan struct{}, 1)}
 }
 
 func (p *peer) send(frame []byte) {

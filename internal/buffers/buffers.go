@@ -1,15 +1,14 @@
-package rpc
+// Package buffers lends byte slices to those who read only what they have written.
+// gRPC's own pool clears a whole buffer each time that it hands one out.
+package buffers
 
 import (
 	"math/bits"
 	"sync"
-
-	"google.golang.org/grpc/mem"
 )
 
-// Buffers is for those who read only what they have written. gRPC's own pool
-// clears a whole buffer each time that it hands one out.
-var Buffers mem.BufferPool = &pool{}
+// Pool is shared by the whole process. It is a mem.BufferPool, so gRPC can give buffers back.
+var Pool = &pool{}
 
 // pool keeps buffers by the power of two that is their capacity.
 type pool [bits.UintSize]sync.Pool

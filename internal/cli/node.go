@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/ledgerline/ledgerline/internal/bell"
 	"github.com/ledgerline/ledgerline/internal/budget"
 	"github.com/ledgerline/ledgerline/internal/node"
 )
@@ -47,9 +48,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				os.Exit(1)
 			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
-			// The lanes, the loop and the syncer keep their threads while they wait. With none
-			// to spare, a compaction would hold up every request for a time slice.
-			runtime.GOMAXPROCS(max(cores, cfg.Lanes+4))
+			runtime.GOMAXPROCS(bell.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
 			warm := budget.UseHugePages(cfg.MemoryBytes)
 			budget.PaceCollector(cfg.MemoryBytes)
 			go warm(cmd.Context()) // It ends with the process.

@@ -41,7 +41,7 @@ type Lane struct {
 	loop           *Loop
 	// away is set while some goroutine has the lane. Others then leave it alone.
 	away    atomic.Bool
-	handOff *bell.Bell
+	handOff bell.Bell
 	// driven is set while the loop's own goroutine has it.
 	driven    bool
 	cost      time.Duration // of a turn, lately

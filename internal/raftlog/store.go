@@ -48,7 +48,7 @@ type Store struct {
 	segmentBytes int
 	retainBytes  int64
 
-	wake     *bell.Bell
+	wake     bell.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
 	backlog  atomic.Int64
 	dropping sync.Mutex

@@ -14,7 +14,7 @@ import (
 const (
 	// maxTries bounds the tries that a call has out at once, each at another node.
 	maxTries = 6
-	// maxRequestBytes keeps one request from breaking the stream that all share.
+	// maxRequestBytes keeps one request from breaking the connection that all share.
 	maxRequestBytes = 2 << 20
 	// maxDuration keeps every try of a write well within the ten minutes for
 	// which a shard remembers its result.

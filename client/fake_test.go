@@ -176,8 +176,8 @@ func (s sorter) Accept() (net.Conn, error) {
 		if _, err := conn.Read(first); err == nil && first[0] != framed.FromClient {
 			return rewound{conn, io.MultiReader(bytes.NewReader(first), conn)}, nil
 		}
-		session, _, _ := framed.Accept(s.life, conn, nil)
-		go s.node.serve(session)
+		accepted, _, _ := framed.Accept(s.life, conn, nil)
+		go s.node.serve(accepted)
 	}
 }
 

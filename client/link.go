@@ -17,9 +17,9 @@ const (
 	// Beyond these a link refuses requests as overloaded.
 	maxQueuedBytes = 32 << 20
 	maxUnanswered  = 1 << 16
-	// redialGap is the wait after a stream has failed.
+	// redialGap is the wait after a connection has failed.
 	redialGap = 50 * time.Millisecond
-	// hangUpAfter ends a silent stream. After a long partition, a new connection
+	// hangUpAfter ends a silent connection. After a long partition, a new connection
 	// gets through sooner than TCP would retransmit on the old one.
 	hangUpAfter = 5 * time.Second
 )
@@ -53,7 +53,7 @@ func (in inbox) nudge() {
 	}
 }
 
-// link is the way to one node: a stream that is dialled when there is something
+// link is the way to one node: a connection that is dialled when there is something
 // to send, and a judgement of whether the node is alive.
 //
 // Liveness is judged here, for all requests at once. A node that owes answers is
@@ -64,10 +64,10 @@ type link struct {
 	client  *Client
 	node    uint32
 	suspect atomic.Bool
-	open    atomic.Pointer[stream] // nil until the greetings are over
+	open    atomic.Pointer[connection] // nil until the greetings are over
 
 	mu sync.Mutex
-	// hangUp ends the stream, and is nil while there is none.
+	// hangUp ends the connection, and is nil while there is none.
 	hangUp   context.CancelCauseFunc
 	redialAt time.Time
 	waiting  map[uint64]inbox
@@ -81,8 +81,8 @@ type link struct {
 	pinged     bool
 }
 
-// stream is a connection with its own queue, so that a late flush cannot lose the next one's requests.
-type stream struct {
+// connection is a connection with its own queue, so that a late flush cannot lose the next one's requests.
+type connection struct {
 	conn  *framed.Conn
 	queue *outbox.Queue
 }
@@ -169,7 +169,7 @@ func (l *link) watch() {
 	l.watchdog.Reset(next)
 }
 
-// dial starts a stream, unless the last one has only just failed.
+// dial starts a connection, unless the last one has only just failed.
 func (l *link) dial(now time.Time) bool {
 	view := l.client.catalog.view.Load()
 	node := view.Node(l.node)
@@ -185,13 +185,13 @@ func (l *link) dial(now time.Time) bool {
 	return true
 }
 
-// carry runs a stream until something fails, and returns what.
+// carry runs a connection until something fails, and returns what.
 func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, address string, cluster uint64) error {
 	var pump sync.WaitGroup
 	defer pump.Wait()
 	conn, err := l.client.openFramed(ctx, address, cluster)
 	if err == nil {
-		l.open.Store(&stream{conn, l.queue})
+		l.open.Store(&connection{conn, l.queue})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
 		err = l.receive(conn)
 	}
@@ -261,7 +261,7 @@ func clipRecords(reply *api.DirectReply) {
 	}
 }
 
-// fail gives back the tries of a stream that has ended. The node stays suspect
+// fail gives back the tries of a connection that has ended. The node stays suspect
 // until it speaks on another.
 func (l *link) fail(node *api.Node, cause error) {
 	err, answered := fromStatus(cause)

@@ -32,7 +32,7 @@ func playOutage(t *testing.T, changeLog string, rebuilt bool) {
 	}
 	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
 		t.Run("outage", func(t *testing.T) {
-			outage(&stage{T: t, lab: lab, Witness: lab.Witness("outage")}, rebuilt)
+			outage(&stage{T: t, lab: lab, Caller: lab.Caller("outage")}, rebuilt)
 		})
 		return nil
 	})

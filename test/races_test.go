@@ -44,7 +44,7 @@ func TestRaces(t *testing.T) {
 		for i, scene := range scenes {
 			t.Run(scene.name, func(t *testing.T) {
 				defer lab.Heal()
-				scene.play(&stage{T: t, lab: lab, Witness: lab.Witness(fmt.Sprint(i)), last: int64(i+1) * 1e6})
+				scene.play(&stage{T: t, lab: lab, Caller: lab.Caller(fmt.Sprint(i)), last: int64(i+1) * 1e6})
 			})
 		}
 		return nil
@@ -227,7 +227,7 @@ func leaderDiesAt(step string) func(*stage) {
 		s.lab.Arm(step+" exit", leader)
 		ctx, giveUp := context.WithCancel(s.Context())
 		defer giveUp()
-		quitter := *s.Witness
+		quitter := *s.Caller
 		quitter.Store = quitting{quitter.Store, ctx}
 		writing.Go(func() { quitter.Write(first.CloneVT()) })
 		for deadline := time.Now().Add(time.Minute); s.lab.Cluster.Running(leader); time.Sleep(time.Millisecond) {

@@ -22,7 +22,7 @@ type fields = history.Record
 // stage is what a scene works with.
 type stage struct {
 	*testing.T
-	*workload.Witness
+	*workload.Caller
 	lab  *chaos.Lab
 	last int64
 }
@@ -65,7 +65,7 @@ func (s *stage) expect(op *history.Op, want history.Failure) *history.Op {
 
 // hasty sends a write and soon gives up on it. Later tries are retries.
 func (s *stage) hasty(req *api.WriteRequest) {
-	hasty := *s.Witness
+	hasty := *s.Caller
 	hasty.Timeout = 300 * time.Millisecond
 	hasty.Write(req)
 	req.Retry = true

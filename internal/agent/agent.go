@@ -1,4 +1,4 @@
-// Package agent is a node's one link with the catalog. It tells the catalog
+// Package agent speaks for a node to the catalog. It tells the catalog
 // that the node is up and how its shards are doing, and keeps the node's copy
 // of the catalog current and on disk.
 //

@@ -140,10 +140,10 @@ func (h *Host) recover() {
 }
 
 // Run works until the context ends or the log fails.
-func (h *Host) Run(ctx context.Context, links lane.Links) error {
+func (h *Host) Run(ctx context.Context, sockets lane.Sockets) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var lanes sync.WaitGroup
-	lanes.Go(func() { h.loop.Run(ctx, links) })
+	lanes.Go(func() { h.loop.Run(ctx, sockets) })
 	err := h.cfg.Logs.Run(ctx)
 	cancel()
 	lanes.Wait()

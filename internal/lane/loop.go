@@ -9,8 +9,8 @@ import (
 
 // The loop runs a node's lanes in real time. Its goal is few wake-ups: on a
 // virtual machine, waking a thread costs more than a turn does. So it works in
-// cycles. It reads all links, gives each lane that has work a turn, and writes
-// one frame to each peer.
+// cycles. It reads all sockets, gives each lane that has work a turn, and writes
+// once to each peer and guest.
 //
 //   - A quiet node sleeps until something comes, and handles that at once.
 //   - A busy node naps between cycles and is woken by nothing, so its cost in
@@ -18,7 +18,7 @@ import (
 //   - Short turns are taken by the loop itself. A lane whose turns have grown
 //     long gets them on its own goroutine, so that cores are used when needed.
 //   - A turn that was expected to be short may block, say on a disk. Then a new
-//     goroutine takes the loop over, so the other lanes and the links go on.
+//     goroutine takes the loop over, so the other lanes and the sockets go on.
 //
 // Waking a goroutine for each frame was simpler: see journal/wake-ups.md.
 
@@ -38,8 +38,9 @@ const (
 	stuckAfter = 50 * time.Millisecond
 )
 
-// Links are a node's connections to its peers. Poll and Flush must be safe for concurrent use.
-type Links interface {
+// Sockets are a node's connections to its peers and its guests.
+// Poll and Flush must be safe for concurrent use.
+type Sockets interface {
 	// Poll posts whatever has arrived, without waiting.
 	Poll()
 	// Flush sends what the lanes have queued, without waiting.
@@ -54,10 +55,10 @@ type Loop struct {
 	// wherever urgent events could run, and may leave them for a later chance.
 	Postpone func() bool
 
-	clock Clock
-	lanes []*Lane
-	wake  chan struct{}
-	links Links // nil in a simulation
+	clock   Clock
+	lanes   []*Lane
+	wake    chan struct{}
+	sockets Sockets // nil in a simulation
 	// ownTurn is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	ownTurn atomic.Uint64
@@ -93,8 +94,8 @@ func (p *Loop) nextTimer() time.Duration {
 }
 
 // Run returns once the context has ended, and no lane is in a turn.
-func (p *Loop) Run(ctx context.Context, links Links) {
-	p.links = links
+func (p *Loop) Run(ctx context.Context, sockets Sockets) {
+	p.sockets = sockets
 	var helpers sync.WaitGroup
 	var ended atomic.Bool
 	defer helpers.Wait()
@@ -104,7 +105,7 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 			for l.handOff.Wait(); !ended.Load(); l.handOff.Wait() {
 				for more := true; more; more = l.due(l.Now()) && ctx.Err() == nil {
 					l.timedTurn()
-					links.Flush()
+					sockets.Flush()
 				}
 				l.away.Store(false)
 				p.rouse()
@@ -115,7 +116,7 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
 	defer p.rouse()
-	drivers.Go(func() { p.drive(ctx, links) })
+	drivers.Go(func() { p.drive(ctx, sockets) })
 	watch := time.NewTicker(stuckAfter)
 	defer watch.Stop()
 	for seen := uint64(0); ; {
@@ -125,21 +126,21 @@ func (p *Loop) Run(ctx context.Context, links Links) {
 		case <-watch.C:
 		}
 		if seen%2 == 1 && p.ownTurn.CompareAndSwap(seen, seen+1) {
-			drivers.Go(func() { p.drive(ctx, links) })
+			drivers.Go(func() { p.drive(ctx, sockets) })
 		}
 		seen = p.ownTurn.Load()
 	}
 }
 
 // drive runs cycles until the context ends, or another goroutine has taken over.
-func (p *Loop) drive(ctx context.Context, links Links) {
+func (p *Loop) drive(ctx context.Context, sockets Sockets) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()
-		links.Poll()
+		sockets.Poll()
 		select {
 		case <-p.wake: // This cycle sees to it.
 		default:
@@ -150,7 +151,7 @@ func (p *Loop) drive(ctx context.Context, links Links) {
 			empty = 0
 			pacedUntil = min(max(pacedUntil, start-burstCycles*2*cycle)+2*cycle, start+burstCycles*cycle)
 		}
-		links.Flush()
+		sockets.Flush()
 
 		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles {
 			if left := start + cycle - now; left > 0 {
@@ -160,7 +161,7 @@ func (p *Loop) drive(ctx context.Context, links Links) {
 			alarm.Reset(next - now)
 			select {
 			case <-p.wake:
-			case <-links.Readable():
+			case <-sockets.Readable():
 			case <-alarm.C:
 			}
 		}
@@ -201,10 +202,10 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 }
 
 // interrupt runs urgent events in the middle of a lane's turn. If that turn keeps
-// the loop from its work, it reads the links, and does the same for idle lanes.
+// the loop from its work, it reads the sockets, and does the same for idle lanes.
 func (p *Loop) interrupt(l *Lane) {
 	if l.driven {
-		p.links.Poll()
+		p.sockets.Poll()
 		for _, other := range p.lanes {
 			if other.urgent.length.Load() > 0 && !other.away.Swap(true) {
 				other.runUrgent()
@@ -213,8 +214,8 @@ func (p *Loop) interrupt(l *Lane) {
 			}
 		}
 	}
-	if ran := l.runUrgent(); p.links != nil && (ran || l.driven) {
-		p.links.Flush()
+	if ran := l.runUrgent(); p.sockets != nil && (ran || l.driven) {
+		p.sockets.Flush()
 	}
 }
 

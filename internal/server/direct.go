@@ -19,10 +19,10 @@ const pauseAtBytes = 16 << 20
 // repliesTag precedes each element of api.DirectReplies.
 const repliesTag = 1<<3 | byte(protowire.BytesType)
 
-// directStream is a session over gRPC. One goroutine reads and submits requests,
+// directStream is a guest on a gRPC stream. One goroutine reads and submits requests,
 // lanes put replies in the outbox, and the stream's handler sends them.
 type directStream struct {
-	session
+	guest
 	stream api.Records_DirectServer
 	// sent is signalled after each batch of replies.
 	sent chan struct{}
@@ -39,10 +39,10 @@ func (r records) Direct(stream api.Records_DirectServer) error {
 			fill(piece[len(protowire.AppendVarint(append(piece[:0], repliesTag), uint64(size))):])
 		})
 	}
-	if err := r.open(ctx, &s.session, metadata.ValueFromIncomingContext(ctx, api.ClusterHeader)...); err != nil {
+	if err := r.admitGuest(ctx, &s.guest, metadata.ValueFromIncomingContext(ctx, api.ClusterHeader)...); err != nil {
 		return err
 	}
-	defer r.sessions.Add(-1)
+	defer r.guests.Add(-1)
 	// The reader cannot be waited for: only the handler's return interrupts it.
 	go func() { end(s.read(ctx)) }()
 	return except(io.EOF, s.write(ctx))

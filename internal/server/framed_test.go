@@ -19,8 +19,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// guest is a client's end of a framed connection.
-type guest struct {
+// fakeGuest is a client's end of a framed connection.
+type fakeGuest struct {
 	*testing.T
 	*framed.Conn
 	raw net.Conn
@@ -42,19 +42,19 @@ func serveGuests(t *testing.T) (s *Server, host *heldHost, address string) {
 	return s, host, addresses[0]
 }
 
-func dialAs(t *testing.T, address string, from byte) guest {
+func dialAs(t *testing.T, address string, from byte) fakeGuest {
 	raw, err := net.Dial("tcp", address)
 	must(t, err)
 	must(t, raw.SetDeadline(time.Now().Add(time.Minute)))
-	return guest{t, framed.Open(t.Context(), raw, from, address, nil), raw}
+	return fakeGuest{t, framed.Open(t.Context(), raw, from, address, nil), raw}
 }
 
-func (g guest) greet(cluster uint64) *api.Error {
+func (g fakeGuest) greet(cluster uint64) *api.Error {
 	must(g.T, g.SendGreeting(&api.DirectHello{Cluster: cluster}))
 	return g.reply().Error
 }
 
-func admitted(t *testing.T, address string) guest {
+func admitted(t *testing.T, address string) fakeGuest {
 	g := dialAs(t, address, framed.FromClient)
 	if err := g.greet(7); err != nil {
 		t.Fatal(err)
@@ -62,7 +62,7 @@ func admitted(t *testing.T, address string) guest {
 	return g
 }
 
-func (g guest) reply() *api.DirectReply {
+func (g fakeGuest) reply() *api.DirectReply {
 	message, err := g.Receive(maxRequestBytes)
 	must(g.T, err)
 	reply := &api.DirectReply{}
@@ -71,7 +71,7 @@ func (g guest) reply() *api.DirectReply {
 }
 
 // ask sends some gets and then a ping, and returns the replies that precede the ping's.
-func (g guest) ask(gets int) (replies []*api.DirectReply) {
+func (g fakeGuest) ask(gets int) (replies []*api.DirectReply) {
 	out := outbox.New()
 	for id := range gets + 1 {
 		req := &api.DirectRequest{}
@@ -88,7 +88,7 @@ func (g guest) ask(gets int) (replies []*api.DirectReply) {
 }
 
 // ends returns how many bytes came before the node hung up.
-func (g guest) ends() int64 {
+func (g fakeGuest) ends() int64 {
 	n, err := io.Copy(io.Discard, g.raw)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		g.Fatal("the connection stays open")
@@ -147,7 +147,7 @@ func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
 func TestAGuestIsToldWhyItIsRefused(t *testing.T) {
 	s, _, address := serveGuests(t)
 	wantCode(t, rpc.ToStatus(dialAs(t, address, framed.FromClient).greet(8)), api.Error_UNAVAILABLE)
-	s.sessions.Store(sessionLimit())
+	s.guests.Store(guestLimit())
 	wantCode(t, rpc.ToStatus(dialAs(t, address, framed.FromClient).greet(7)), api.Error_OVERLOADED)
 }
 
@@ -191,7 +191,7 @@ func FuzzDirectRequest(f *testing.F) {
 			return
 		}
 		replies := 0
-		s := &session{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
+		s := &guest{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
 		s.caller.Trusted = true
 		s.submit(req)
 		if host.answerAll(nil); replies != 1 {

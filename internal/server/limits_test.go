@@ -95,7 +95,7 @@ func TestAStreamIsNotReadWhileItsRepliesPileUp(t *testing.T) {
 	for unsent, paused := range map[int]bool{pauseAtBytes - 1: false, pauseAtBytes: true} {
 		synctest.Test(t, func(t *testing.T) {
 			stream := &watchedStream{}
-			s := &directStream{stream: stream, session: session{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
+			s := &directStream{stream: stream, guest: guest{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
 			s.outbox.Put(unsent, func([]byte) {})
 			go func() { _ = s.read(t.Context()) }()
 			synctest.Wait()

@@ -15,22 +15,22 @@ type records struct {
 }
 
 func (r records) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	return relay(ctx, r.Server, api.Grant_WRITE, (*client.Client).Write, req)
+	return forward(ctx, r.Server, api.Grant_WRITE, (*client.Client).Write, req)
 }
 
 func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
-	return relay(ctx, r.Server, api.Grant_READ, (*client.Client).Get, req)
+	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Get, req)
 }
 
 func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	return relay(ctx, r.Server, api.Grant_READ, (*client.Client).Scan, req)
+	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Scan, req)
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	return relay(ctx, r.Server, api.Grant_READ, (*client.Client).Query, req)
+	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Query, req)
 }
 
-func relay[Request interface{ GetTable() string }, Reply any](ctx context.Context, s *Server, right api.Grant_Right,
+func forward[Request interface{ GetTable() string }, Reply any](ctx context.Context, s *Server, right api.Grant_Right,
 	call func(*client.Client, context.Context, Request) (*Reply, error), req Request,
 ) (*Reply, error) {
 	b, _, err := s.authorize(ctx, req.GetTable(), right)

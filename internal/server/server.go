@@ -1,10 +1,10 @@
-// Package server answers a node's two ports: gRPC for clients and for other
-// nodes, and HTTP.
+// Package server answers a node's two ports: one for gRPC and framed connections,
+// and one for HTTP.
 //
-// It decides nothing about records. A session hands requests to the host, the
-// other data calls go through the node's own client, and Admin asks the
-// catalog. The ports are open from the start, so that a blank node can be found;
-// until Attach, all else is "unavailable".
+// It decides nothing about records. A guest, which is a client that routes by itself,
+// has its requests handed straight to the host. The other data calls go through the
+// node's own client, and Admin asks the catalog. The ports are open from the start,
+// so that a blank node can be found; until Attach, all else is "unavailable".
 package server
 
 import (
@@ -40,7 +40,7 @@ const (
 	maxConnections = 16384
 	// maxCalls bounds the unary calls and HTTP requests in progress.
 	maxCalls                = 16384
-	maxSessions             = 8192 // Direct streams and framed connections
+	maxGuests               = 8192 // Direct streams and framed connections
 	maxStreamsPerConnection = 4096
 	maxRequestBytes         = 8 << 20
 	// flowWindow is fixed, which spares the pings that gRPC would size it by.
@@ -84,9 +84,9 @@ type Server struct {
 	backend  atomic.Pointer[Backend]
 	stopping atomic.Bool
 	calls    atomic.Int64
-	sessions atomic.Int64
+	guests   atomic.Int64
 
-	// life ends the framed sessions.
+	// life ends the guests' framed connections.
 	life context.Context
 	end  context.CancelFunc
 
@@ -128,7 +128,7 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit(), s.serveGuest), connectionLimit())
+	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit(), s.serveFramed), connectionLimit())
 	httpListener = netutil.LimitListener(httpListener, connectionLimit())
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)
@@ -164,7 +164,7 @@ func (s *Server) Withdraw() {
 }
 
 // Stop lets the calls in progress finish, for as long as the context lasts, and
-// closes all connections. It does not wait for Direct streams: their clients
+// closes all connections. It does not wait for guests: they
 // send again whatever is left unanswered.
 func (s *Server) Stop(ctx context.Context) {
 	// HTTP goes first, since its calls may pass through this node's gRPC port.

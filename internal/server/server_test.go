@@ -62,7 +62,7 @@ func TestAFullNodeRefusesCallsUntilOneEnds(t *testing.T) {
 func TestAFullNodeRefusesStreamsUntilOneEnds(t *testing.T) {
 	s, conn := startServer(t)
 	s.Attach(Backend{Host: &heldHost{}})
-	s.sessions.Store(sessionLimit() - 1)
+	s.guests.Store(guestLimit() - 1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	finish := func(stream api.Records_DirectClient) error {

@@ -58,8 +58,8 @@ func (d *Dialer) Ask(address string, calls func(wire.PeerClient) error) error {
 	return calls(wire.NewPeerClient(conn))
 }
 
-// openLink makes a connection for frames, which is closed when the context ends.
-func (d *Dialer) openLink(ctx context.Context, address string) (*framed.Conn, error) {
+// openFramed makes a connection for frames, which is closed when the context ends.
+func (d *Dialer) openFramed(ctx context.Context, address string) (*framed.Conn, error) {
 	conn, err := d.Dial(ctx, address)
 	if err != nil {
 		return nil, err

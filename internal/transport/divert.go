@@ -18,12 +18,12 @@ const firstByteTimeout = 10 * time.Second
 
 // Divert takes a listener's connections for frames, and returns a listener of
 // the others. With TLS settings, frames are taken only from a node's certificate.
-// A client's framed connection is given to guests, and closed when that returns.
+// A guest's connection is given to serveGuest, and closed when that returns.
 //
-// It holds at most limit connections, not counting those that it has passed on, or that guests serves.
+// It holds at most limit connections, not counting those that it has passed on, or of guests that are being served.
 // One that nobody accepts in time is closed, so that clients cannot keep nodes out.
-func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, guests func(*Guest)) net.Listener {
-	d := &diverter{Listener: l, t: t, serving: serving, guests: guests, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
+func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, serveGuest func(*GuestConn)) net.Listener {
+	d := &diverter{Listener: l, t: t, serving: serving, serveGuest: serveGuest, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
 	d.open, d.close = context.WithCancel(t.ctx)
 	t.spawn(d.acceptAll)
 	return d
@@ -31,13 +31,13 @@ func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, guest
 
 type diverter struct {
 	net.Listener
-	t       *Transport
-	serving *tls.Config
-	guests  func(*Guest)
-	others  chan arrival
-	held    *semaphore.Weighted
-	open    context.Context
-	close   context.CancelFunc
+	t          *Transport
+	serving    *tls.Config
+	serveGuest func(*GuestConn)
+	others     chan arrival
+	held       *semaphore.Weighted
+	open       context.Context
+	close      context.CancelFunc
 }
 
 // arrival is the result of one Accept.
@@ -84,9 +84,9 @@ func (d *diverter) sort(conn net.Conn) {
 	switch _, err := io.ReadFull(conn, first); {
 	case err != nil:
 	case first[0] == framed.FromNode:
-		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.serve(conn, d.serving))
+		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.servePeer(conn, d.serving))
 	case first[0] == framed.FromClient:
-		d.t.serveGuest(conn, d.serving, d.guests, release)
+		d.t.acceptGuest(conn, d.serving, d.serveGuest, release)
 	case conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}):
 		return
 	}

@@ -12,8 +12,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
-// Guest is a client's framed connection. The node's loop reads and writes it along with the links.
-type Guest struct {
+// GuestConn is the framed connection of a guest: a client that routes by itself.
+// The node's loop reads and writes it along with the peers'.
+type GuestConn struct {
 	*framed.Conn
 	// TLS is nil on a plain connection.
 	TLS    *tls.ConnectionState
@@ -25,17 +26,17 @@ type Guest struct {
 	unflushed atomic.Bool
 }
 
-func (t *Transport) serveGuest(raw net.Conn, serving *tls.Config, host func(*Guest), admitted func()) {
+func (t *Transport) acceptGuest(raw net.Conn, serving *tls.Config, serve func(*GuestConn), admitted func()) {
 	life, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	if conn, state, err := framed.Accept(life, raw, serving); err == nil {
-		host(&Guest{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
+		serve(&GuestConn{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
 	}
 }
 
 // Serve follows the greetings. It has the loop call receive, which must not block, for
 // each message, until that or the connection fails or the context ends.
-func (g *Guest) Serve(ctx context.Context, maxBytes uint32, receive func([]byte) error) error {
+func (g *GuestConn) Serve(ctx context.Context, maxBytes uint32, receive func([]byte) error) error {
 	g.admitted()
 	if err := g.raw.SetDeadline(time.Time{}); err != nil {
 		return err
@@ -67,14 +68,14 @@ func (g *Guest) Serve(ctx context.Context, maxBytes uint32, receive func([]byte)
 }
 
 // Put queues a message for the next Flush.
-func (g *Guest) Put(size int, fill func(message []byte)) {
+func (g *GuestConn) Put(size int, fill func(message []byte)) {
 	framed.Put(g.Outbox, size, fill)
 	if g.unflushed.CompareAndSwap(false, true) {
 		g.t.flushSoon(g)
 	}
 }
 
-func (g *Guest) flush() {
+func (g *GuestConn) flush() {
 	if g.unflushed.Store(false); !g.TryDrain(g.Outbox) {
 		g.Outbox.Wake()
 	}

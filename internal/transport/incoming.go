@@ -12,11 +12,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// serve runs one incoming connection until it ends.
-func (t *Transport) serve(raw net.Conn, serving *tls.Config) (err error) {
+// servePeer runs a connection that a peer has made, until it ends.
+func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
 	life, hangUp := context.WithCancelCause(t.ctx)
 	defer func() { hangUp(err) }()
-	l, state, err := framed.Accept(life, raw, serving)
+	conn, state, err := framed.Accept(life, raw, serving)
 	if err != nil {
 		return err
 	}
@@ -24,21 +24,21 @@ func (t *Transport) serve(raw net.Conn, serving *tls.Config) (err error) {
 		return errors.New("it has no node's certificate")
 	}
 	var hello wire.Hello
-	if err := l.ReceiveGreeting(&hello); err != nil {
+	if err := conn.ReceiveGreeting(&hello); err != nil {
 		return err
 	}
-	c := t.newConnection(life, hangUp, l)
+	c := t.newConnection(life, hangUp, conn)
 	if !t.accepts(&hello) {
-		return l.SendGreeting(&wire.Welcome{Identity: t.Identity()})
+		return conn.SendGreeting(&wire.Welcome{Identity: t.Identity()})
 	}
 	p := t.peer(hello.From.Node.Id)
 	p.offered.Store(c)
 	defer p.offered.CompareAndSwap(c, nil)
 	p.learn(hello.From.Node)
-	if err := errors.Join(l.SendGreeting(&wire.Welcome{Identity: t.Identity(), Accepted: true}), raw.SetDeadline(time.Time{})); err != nil {
+	if err := errors.Join(conn.SendGreeting(&wire.Welcome{Identity: t.Identity(), Accepted: true}), raw.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
-	wait, err := t.poller.Serve(l.Socket(), p.receiver(c))
+	wait, err := t.poller.Serve(conn.Socket(), p.receiver(c))
 	if err != nil {
 		return err
 	}

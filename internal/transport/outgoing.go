@@ -132,15 +132,15 @@ func (p *peer) dial() (_ *connection, err error) {
 			err = context.Cause(life)
 		}
 	}()
-	l, err := p.t.dialer.openLink(life, node.Address)
+	conn, err := p.t.dialer.openFramed(life, node.Address)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.greet(l, node); err != nil {
+	if err := p.greet(conn, node); err != nil {
 		return nil, err
 	}
-	c := p.t.newConnection(life, hangUp, l)
-	wait, err := p.t.poller.Serve(l.Socket(), p.receiver(c))
+	c := p.t.newConnection(life, hangUp, conn)
+	wait, err := p.t.poller.Serve(conn.Socket(), p.receiver(c))
 	if err == nil && !p.t.spawn(func() { hangUp(wait(life)) }) {
 		err = wait(life) // The transport is closing.
 	}
@@ -148,13 +148,13 @@ func (p *peer) dial() (_ *connection, err error) {
 }
 
 // greet makes sure that the store at the other end is the one that was meant.
-func (p *peer) greet(l *framed.Conn, node *api.Node) error {
+func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
 	self := p.t.Identity()
-	if err := l.SendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
+	if err := conn.SendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
 		return err
 	}
 	var welcome wire.Welcome
-	if err := l.ReceiveGreeting(&welcome); err != nil {
+	if err := conn.ReceiveGreeting(&welcome); err != nil {
 		return err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()

@@ -1,7 +1,8 @@
-// Package transport carries frames between the nodes of one cluster, over one
-// connection for each peer, which either may have made.
+// Package transport holds the connections that a node's loop reads and writes: the
+// links to its peers, and those of its guests. A link carries frames both ways, over
+// one connection at a time, which either node may have made.
 //
-// It promises the host that
+// Of the links, it promises the host that
 //   - Send never blocks, and a frame may be lost;
 //   - a frame comes from the node that it is said to come from, and goes only to
 //     the store that the catalog lists for the node that it was sent to;

@@ -88,7 +88,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 		return fmt.Errorf("the cluster did not settle: %w", err)
 	}
 	w.Note("audit")
-	auditor := w.Witness("audit")
+	auditor := w.Caller("audit")
 	auditor.Audit = true
 	// A claim that was left behind would keep its value from being taken or refused.
 	for n := range hotEmails {

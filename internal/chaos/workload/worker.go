@@ -18,7 +18,7 @@ const maxDoubts = 8
 // worker is one client. It makes one call at a time.
 type worker struct {
 	*Workload
-	*Witness
+	*Caller
 	rng    *rand.Rand
 	stamps int
 	// doubts are the writes to be tried again, oldest first.

@@ -77,7 +77,7 @@ func Start(ctx context.Context, cfg Config, recorder *history.Recorder, now func
 	}
 	for i := range cfg.Clients {
 		w.workers = append(w.workers, &worker{
-			Workload: w, Witness: w.Witness(fmt.Sprint(i)),
+			Workload: w, Caller: w.Caller(fmt.Sprint(i)),
 			rng: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Part)<<32|uint64(i))),
 		})
 	}
@@ -115,9 +115,9 @@ func (w *Workload) Close() {
 // Admin returns a client for calls that are no part of the history.
 func (w *Workload) Admin() *client.Client { return w.clients[0] }
 
-// Witness returns a patient client that records into this workload's history.
-func (w *Workload) Witness(name string) *Witness {
-	return &Witness{Name: fmt.Sprintf("c%d.%s", w.Part, name), Store: w.Admin(), Timeout: 30 * time.Second, Now: w.now, Record: w.recorder.Op}
+// Caller returns a patient client that records into this workload's history.
+func (w *Workload) Caller(name string) *Caller {
+	return &Caller{Name: fmt.Sprintf("c%d.%s", w.Part, name), Store: w.Admin(), Timeout: 30 * time.Second, Now: w.now, Record: w.recorder.Op}
 }
 
 // Note adds a line to the timeline.

@@ -90,7 +90,7 @@ func onThreeNodes(t *testing.T, scene func(*stage)) {
 	t.Parallel()
 	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 6}, Nodes: 3, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output()}
 	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
-		scene(&stage{T: t, lab: lab, Witness: lab.Witness("a")})
+		scene(&stage{T: t, lab: lab, Caller: lab.Caller("a")})
 		return nil
 	})
 	if err != nil {

@@ -65,7 +65,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_Get:
 		l.get(req, op.Get)
 	case *wire.Request_Read:
-		if req.Claim != nil {
+		if req.Tenure != nil {
 			l.readMany(req, op.Read)
 		} else {
 			l.term.Confirm(func() { l.readMany(req, op.Read) })

@@ -156,8 +156,8 @@ func (p *port) receive(from uint32, e *wire.Envelope) {
 		p.host.keeper.courier.Hold(from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
-	case e.Claim != nil:
-		p.router.Claimed(from, e.Call, e.Claim, e.GetReply())
+	case e.Tenure != nil:
+		p.router.Unconfirmed(from, e.Call, e.Tenure, e.GetReply())
 	case e.GetReply() != nil:
 		p.router.Replied(cmp.Or(e.Origin, from), e.Call, e.GetReply())
 	case e.Call != 0:
@@ -175,7 +175,7 @@ func (p *port) take(from uint32, e *wire.Envelope) {
 		}
 		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
 		if reply.Error == nil {
-			answer.Claim = req.Claim
+			answer.Tenure = req.Tenure
 		}
 		p.Send(route.WayBack(from, e, answer), answer)
 	})

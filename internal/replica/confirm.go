@@ -71,19 +71,19 @@ func (t *term) tickConfirm(now time.Duration) {
 	}
 }
 
-// claim returns what a caller needs to confirm this leader, or nil while something
+// tenure returns what a caller needs to confirm this leader, or nil while something
 // committed is not yet applied: that read must wait for a round of its own.
-func (t *term) claim() *wire.Claim {
+func (t *term) tenure() *wire.Tenure {
 	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
 		return nil
 	}
-	claim := &wire.Claim{Term: t.number, Followers: make([]uint64, 0, 2)}
+	tenure := &wire.Tenure{Term: t.number, Followers: make([]uint64, 0, 2)}
 	for _, v := range t.r.applied.Group.Voters {
 		if v.Replica != t.r.id {
-			claim.Followers = append(claim.Followers, v.Replica)
+			tenure.Followers = append(tenure.Followers, v.Replica)
 		}
 	}
-	return claim
+	return tenure
 }
 
 // Terms shows the terms of a node's replicas to any goroutine, so that a

@@ -60,7 +60,7 @@ func (r *replica) serve(req *shard.Request) {
 	switch {
 	case r.term != nil && r.term.leader != nil:
 		if req.Attested {
-			req.Claim = r.term.claim()
+			req.Tenure = r.term.tenure()
 		}
 		r.served = append(r.served, req)
 		r.term.leader.Serve(req)

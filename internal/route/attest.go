@@ -18,7 +18,7 @@ import (
 // attestation is a call's progress with that.
 type attestation struct {
 	answers []*wire.Confirm
-	claim   *wire.Claim
+	tenure  *wire.Tenure
 	reply   *wire.Reply
 }
 
@@ -52,26 +52,26 @@ func (r *Router) Attested(id uint64, answer *wire.Confirm) {
 	}
 }
 
-// Claimed takes a leader's unconfirmed reply.
-func (r *Router) Claimed(from uint32, id uint64, claim *wire.Claim, reply *wire.Reply) {
+// Unconfirmed takes a leader's unconfirmed reply.
+func (r *Router) Unconfirmed(from uint32, id uint64, tenure *wire.Tenure, reply *wire.Reply) {
 	if c := r.open[id]; c != nil && c.attestation != nil && from == c.target {
-		c.attestation.claim, c.attestation.reply = claim, reply
+		c.attestation.tenure, c.attestation.reply = tenure, reply
 		r.weigh(c)
 	}
 }
 
 func (r *Router) weigh(c *call) {
 	a := c.attestation
-	if a.claim == nil {
+	if a.tenure == nil {
 		return
 	}
 	agreeing := 1 // the leader
-	for _, follower := range a.claim.Followers {
-		if slices.ContainsFunc(a.answers, func(m *wire.Confirm) bool { return m.From == follower && m.Current <= a.claim.Term }) {
+	for _, follower := range a.tenure.Followers {
+		if slices.ContainsFunc(a.answers, func(m *wire.Confirm) bool { return m.From == follower && m.Current <= a.tenure.Term }) {
 			agreeing++
 		}
 	}
-	if agreeing > (len(a.claim.Followers)+1)/2 {
+	if agreeing > (len(a.tenure.Followers)+1)/2 {
 		r.finish(c, a.reply)
 	}
 }

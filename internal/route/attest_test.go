@@ -28,8 +28,8 @@ func (c *caller) read() {
 	c.Call(0, shard, read, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
 }
 
-func (c *caller) claimedBy(node uint32, followers ...uint64) {
-	c.Claimed(node, c.id, &wire.Claim{Term: term, Followers: followers}, &wire.Reply{})
+func (c *caller) answeredBy(node uint32, followers ...uint64) {
+	c.Unconfirmed(node, c.id, &wire.Tenure{Term: term, Followers: followers}, &wire.Reply{})
 }
 
 func (c *caller) attestedBy(replica, current uint64) {
@@ -43,16 +43,16 @@ func (c *caller) hasReplies(want int) {
 	}
 }
 
-func TestAClaimStandsOnceAMajorityKnowsNoLaterTerm(t *testing.T) {
+func TestATenureStandsOnceAMajorityKnowsNoLaterTerm(t *testing.T) {
 	c := newReader(t)
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
 	c.attestedBy(2, term+1)
 	c.hasReplies(0)
 	c.attestedBy(3, term)
 	c.hasReplies(1)
 	c.attestedBy(3, term)
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.hasReplies(1)
 }
 
@@ -60,13 +60,13 @@ func TestFollowersMayAnswerBeforeTheLeaderAndFromAnEarlierTerm(t *testing.T) {
 	c := newReader(t)
 	c.attestedBy(2, term-1)
 	c.hasReplies(0)
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.hasReplies(1)
 }
 
-func TestOnlyTheClaimsOwnVotersCountAndEachOnce(t *testing.T) {
+func TestOnlyTheTenuresOwnVotersCountAndEachOnce(t *testing.T) {
 	c := newReader(t)
-	c.claimedBy(1, 2, 4, 5) // In the middle of a move that the caller has not heard of.
+	c.answeredBy(1, 2, 4, 5) // In the middle of a move that the caller has not heard of.
 	c.attestedBy(2, term)
 	c.attestedBy(2, term)
 	c.attestedBy(3, term)
@@ -77,7 +77,7 @@ func TestOnlyTheClaimsOwnVotersCountAndEachOnce(t *testing.T) {
 
 func TestALoneVoterNeedsNobody(t *testing.T) {
 	c := newReader(t)
-	c.claimedBy(1)
+	c.answeredBy(1)
 	c.hasReplies(1)
 }
 
@@ -86,31 +86,31 @@ func TestAnAnswerToAnEarlierCallDoesNotCount(t *testing.T) {
 	earlier := c.id
 	c.read()
 	c.Attested(earlier, &wire.Confirm{From: 2, Ack: true, Current: term})
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
 }
 
-func TestALeaderWhoseClaimIsNotBorneOutMustConfirmItself(t *testing.T) {
+func TestALeaderWhoseTenureIsNotBorneOutMustConfirmItself(t *testing.T) {
 	c := newReader(t)
 	first := c.last
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.tickAt(attestWithin)
 	c.hasAsked(1)
 	if !first.Attested || c.last.Attested {
 		t.Fatal("only the first try may offer to attest, and its envelope must not change")
 	}
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
 	c.Replied(1, c.id, &wire.Reply{})
 	c.hasReplies(1)
 }
 
-func TestALateClaimIsNotTakenOnceTheCallHasMovedOn(t *testing.T) {
+func TestALateTenureIsNotTakenOnceTheCallHasMovedOn(t *testing.T) {
 	c := newReader(t)
 	c.attestedBy(2, term)
 	c.refusedBy(1, 3)
 	c.hasAsked(3)
-	c.claimedBy(1, 2, 3)
+	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
 }
 

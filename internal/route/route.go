@@ -24,7 +24,7 @@ const (
 	maxDoubts = 16
 	// The same node is asked again after this long, in case a message was lost.
 	resendAfter = 700 * time.Millisecond
-	// A leader whose claim is not borne out in this time is asked to confirm itself.
+	// A leader whose tenure is not borne out in this time is asked to confirm itself.
 	attestWithin = 25 * time.Millisecond
 	// So many hints are followed at once. More mean that replicas point at each other.
 	eagerHints = 3
@@ -200,7 +200,7 @@ func (r *Router) chase(c *call, now time.Duration) {
 		if waited >= carriedWithin {
 			r.aim(c, c.target)
 		}
-	case waited >= resendAfter, c.attestation != nil && c.attestation.claim != nil && waited >= attestWithin:
+	case waited >= resendAfter, c.attestation != nil && c.attestation.tenure != nil && waited >= attestWithin:
 		r.aim(c, c.target)
 	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
 		r.doubted = append(r.doubted, c)

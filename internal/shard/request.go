@@ -19,8 +19,8 @@ type Request struct {
 	Deadline time.Duration
 	// Attested says that the caller offers to confirm the leader by itself.
 	Attested bool
-	// Claim is set if the host has accepted that, so a read need not call Confirm.
-	Claim *wire.Claim
+	// Tenure is set if the host has accepted that, so a read need not call Confirm.
+	Tenure *wire.Tenure
 	// Proposed must be set once the request may yet take effect. From then on
 	// the host says OUTCOME_UNKNOWN instead of "nothing was written".
 	Proposed bool

@@ -127,7 +127,7 @@ type watchedLeader struct {
 }
 
 func (l watchedLeader) Serve(req *shard.Request) {
-	if req.Claim != nil {
+	if req.Tenure != nil {
 		l.process.stats.Attested++
 	}
 	l.Leader.Serve(req)

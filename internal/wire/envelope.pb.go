@@ -75,10 +75,10 @@ type Envelope struct {
 	FromShard uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	// Pairs a reply with its request. A request without it wants no reply.
 	Call uint64 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`
-	// With a request: the caller is asking the followers itself, and will take a claim.
+	// With a request: the caller is asking the followers itself, and will take an unconfirmed reply.
 	Attested bool `protobuf:"varint,13,opt,name=attested,proto3" json:"attested,omitempty"`
 	// With a reply: it is not confirmed.
-	Claim *Claim `protobuf:"bytes,14,opt,name=claim,proto3" json:"claim,omitempty"`
+	Tenure *Tenure `protobuf:"bytes,14,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// To a courier: the node that it is for.
 	Onward uint32 `protobuf:"varint,30,opt,name=onward,proto3" json:"onward,omitempty"`
 	// From a courier: the node that sent it.
@@ -158,9 +158,9 @@ func (x *Envelope) GetAttested() bool {
 	return false
 }
 
-func (x *Envelope) GetClaim() *Claim {
+func (x *Envelope) GetTenure() *Tenure {
 	if x != nil {
-		return x.Claim
+		return x.Tenure
 	}
 	return nil
 }
@@ -1001,14 +1001,14 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xa0\x06\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xa3\x06\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x02 \x01(\rR\tfromShard\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\x04R\x04call\x12\x1a\n" +
-	"\battested\x18\r \x01(\bR\battested\x12,\n" +
-	"\x05claim\x18\x0e \x01(\v2\x16.ledgerline.wire.ClaimR\x05claim\x12\x16\n" +
+	"\battested\x18\r \x01(\bR\battested\x12/\n" +
+	"\x06tenure\x18\x0e \x01(\v2\x17.ledgerline.wire.TenureR\x06tenure\x12\x16\n" +
 	"\x06onward\x18\x1e \x01(\rR\x06onward\x12\x16\n" +
 	"\x06origin\x18\x1f \x01(\rR\x06origin\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x124\n" +
@@ -1088,7 +1088,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Request)(nil),          // 2: ledgerline.wire.Request
 	(*Relay)(nil),            // 3: ledgerline.wire.Relay
 	(*Reply)(nil),            // 4: ledgerline.wire.Reply
-	(*Claim)(nil),            // 5: ledgerline.wire.Claim
+	(*Tenure)(nil),           // 5: ledgerline.wire.Tenure
 	(*RaftMessage)(nil),      // 6: ledgerline.wire.RaftMessage
 	(*Confirm)(nil),          // 7: ledgerline.wire.Confirm
 	(*GateQuery)(nil),        // 8: ledgerline.wire.GateQuery
@@ -1127,7 +1127,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
-	5,  // 1: ledgerline.wire.Envelope.claim:type_name -> ledgerline.wire.Claim
+	5,  // 1: ledgerline.wire.Envelope.tenure:type_name -> ledgerline.wire.Tenure
 	6,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
 	7,  // 3: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
 	2,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request

@@ -52,7 +52,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.FromShard = m.FromShard
 	r.Call = m.Call
 	r.Attested = m.Attested
-	r.Claim = m.Claim.CloneVT()
+	r.Tenure = m.Tenure.CloneVT()
 	r.Onward = m.Onward
 	r.Origin = m.Origin
 	if m.Body != nil {
@@ -613,7 +613,7 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.Attested != that.Attested {
 		return false
 	}
-	if !this.Claim.EqualVT(that.Claim) {
+	if !this.Tenure.EqualVT(that.Tenure) {
 		return false
 	}
 	if this.Onward != that.Onward {
@@ -1839,8 +1839,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Claim != nil {
-		size, err := m.Claim.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Tenure != nil {
+		size, err := m.Tenure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2975,8 +2975,8 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Attested {
 		n += 2
 	}
-	if m.Claim != nil {
-		l = m.Claim.SizeVT()
+	if m.Tenure != nil {
+		l = m.Tenure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Onward != 0 {
@@ -4147,7 +4147,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			m.Attested = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4174,10 +4174,10 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Claim == nil {
-				m.Claim = &Claim{}
+			if m.Tenure == nil {
+				m.Tenure = &Tenure{}
 			}
-			if err := m.Claim.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Tenure.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6511,7 +6511,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Attested = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6538,10 +6538,10 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Claim == nil {
-				m.Claim = &Claim{}
+			if m.Tenure == nil {
+				m.Tenure = &Tenure{}
 			}
-			if err := m.Claim.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Tenure.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -346,8 +346,8 @@ func (x *Confirm) GetCurrent() uint64 {
 	return 0
 }
 
-// Claim is a leader's word that it leads, for the caller to check with its followers.
-type Claim struct {
+// Tenure is a leader's word that it leads, for the caller to check with its followers.
+type Tenure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The other voters.
@@ -356,20 +356,20 @@ type Claim struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Claim) Reset() {
-	*x = Claim{}
+func (x *Tenure) Reset() {
+	*x = Tenure{}
 	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Claim) String() string {
+func (x *Tenure) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Claim) ProtoMessage() {}
+func (*Tenure) ProtoMessage() {}
 
-func (x *Claim) ProtoReflect() protoreflect.Message {
+func (x *Tenure) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -381,19 +381,19 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
-func (*Claim) Descriptor() ([]byte, []int) {
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Claim) GetTerm() uint64 {
+func (x *Tenure) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Claim) GetFollowers() []uint64 {
+func (x *Tenure) GetFollowers() []uint64 {
 	if x != nil {
 		return x.Followers
 	}
@@ -1339,8 +1339,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x10\n" +
 	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x18\n" +
-	"\acurrent\x18\x06 \x01(\x04R\acurrent\"9\n" +
-	"\x05Claim\x12\x12\n" +
+	"\acurrent\x18\x06 \x01(\x04R\acurrent\":\n" +
+	"\x06Tenure\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\"\xac\x01\n" +
 	"\x05Group\x12-\n" +
@@ -1444,7 +1444,7 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),   // 1: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),     // 2: ledgerline.wire.RaftEntry
 	(*Confirm)(nil),       // 3: ledgerline.wire.Confirm
-	(*Claim)(nil),         // 4: ledgerline.wire.Claim
+	(*Tenure)(nil),        // 4: ledgerline.wire.Tenure
 	(*Group)(nil),         // 5: ledgerline.wire.Group
 	(*GroupChange)(nil),   // 6: ledgerline.wire.GroupChange
 	(*Applied)(nil),       // 7: ledgerline.wire.Applied

@@ -103,11 +103,11 @@ func (m *Confirm) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Claim) CloneVT() *Claim {
+func (m *Tenure) CloneVT() *Tenure {
 	if m == nil {
-		return (*Claim)(nil)
+		return (*Tenure)(nil)
 	}
-	r := new(Claim)
+	r := new(Tenure)
 	r.Term = m.Term
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -121,7 +121,7 @@ func (m *Claim) CloneVT() *Claim {
 	return r
 }
 
-func (m *Claim) CloneMessageVT() proto.Message {
+func (m *Tenure) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -551,7 +551,7 @@ func (this *Confirm) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Claim) EqualVT(that *Claim) bool {
+func (this *Tenure) EqualVT(that *Tenure) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -572,8 +572,8 @@ func (this *Claim) EqualVT(that *Claim) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Claim) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Claim)
+func (this *Tenure) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Tenure)
 	if !ok {
 		return false
 	}
@@ -1231,7 +1231,7 @@ func (m *Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Claim) MarshalVT() (dAtA []byte, err error) {
+func (m *Tenure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1244,12 +1244,12 @@ func (m *Claim) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Claim) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Tenure) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Tenure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2219,7 +2219,7 @@ func (m *Confirm) SizeVT() (n int) {
 	return n
 }
 
-func (m *Claim) SizeVT() (n int) {
+func (m *Tenure) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3152,7 +3152,7 @@ func (m *Confirm) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Claim) UnmarshalVT(dAtA []byte) error {
+func (m *Tenure) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3175,10 +3175,10 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Claim: wiretype end group for non-group")
+			return fmt.Errorf("proto: Tenure: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Claim: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Tenure: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5778,7 +5778,7 @@ func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Tenure) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5801,10 +5801,10 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Claim: wiretype end group for non-group")
+			return fmt.Errorf("proto: Tenure: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Claim: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Tenure: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

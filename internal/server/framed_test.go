@@ -135,7 +135,7 @@ func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
 	_, _, address := serveGuests(t)
 	bystander := admitted(t, address)
 	for _, bytes := range [][]byte{{0, 0, 0, 2, 0x0a, 0xff}, binary.BigEndian.AppendUint32(nil, maxRequestBytes+1)} {
-		for _, g := range []guest{dialAs(t, address, framed.FromClient), admitted(t, address)} {
+		for _, g := range []fakeGuest{dialAs(t, address, framed.FromClient), admitted(t, address)} {
 			_, err := g.raw.Write(bytes)
 			must(t, err)
 			g.ends()
@@ -162,7 +162,7 @@ func TestConnectionsThatHaveNotGreetedAreLimited(t *testing.T) {
 	for name, from := range map[string]byte{"nodes": framed.FromNode, "clients": framed.FromClient} {
 		t.Run(name, func(t *testing.T) {
 			_, _, address := serveGuests(t)
-			var last guest
+			var last fakeGuest
 			for range limit {
 				last = dialAs(t, address, from)
 			}

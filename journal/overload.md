@@ -34,7 +34,7 @@ with refusals at 19 and 11 ms and lookups at 45 and 49; one at four times never 
 
 - **Lookups were refused beside writes,** up to 2% of them. The allowance had sunk to the number of lookups, and then a few more came. Now they go only after four ticks at the full delay with no write taken.
 - **The controller ran on the lane that it was to save.** Under a flood a turn took 700 ms, so it acted once in fourteen ticks, and the flood outlasted it. A tick now counts for some that were missed, and the queue is bounded between ticks.
-- **A bulk load fell from over 110,000 rows a second to 30,000.** Its 2,048 writers wait 12 ms behind each other, and those refused came back out of order, which costs more. A lane without lookups now allows 32 ms.
+- **A bulk load fell from over 110,000 rows a second to 30,000.** Its 2,048 writers wait 12 ms behind each other, and those refused came back out of order, which costs more. A lane without lookups now allows 32 ms, and 10 million rows went into one shard at a steady 90,000 a second, on another machine.
 - **Hanging up on a slow reader was a livelock.** It asked for all its pages again at once, and was cut off again: 740 answers a second out of 60,000. It now gets `overloaded` instead of a page.
   That is no cure for a client that offers twice what it can read: one that offered 90,000 got 8,000.
 

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
@@ -16,17 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-const (
-	// Applied state is committed to the engine when this much has gathered, or
-	// after saveAfter. The log has it meanwhile. Small batches keep a lane's
-	// pauses short; large ones store the machine's State less often.
-	saveBytes = 24 << 10
-	saveAfter = time.Second
-)
-
-// appliedKey holds a wire.Applied in every space.
-var appliedKey = []byte{0}
 
 // Invariant: log.FirstIndex()-1 <= the applied index on disk <= applied.Index <= the last synced index.
 type replica struct {
@@ -240,118 +226,6 @@ func (r *replica) flush() {
 	r.probing = false
 }
 
-// store writes to the log, and holds back the messages that depend on it.
-func (r *replica) store(m *raftpb.Message, mustSync bool, votes []*raftpb.Message) {
-	if m.Snapshot != nil {
-		r.install(m.Snapshot)
-	}
-	if m.Term != nil {
-		before, _, _ := r.log.HardState()
-		if r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit()); m.GetTerm() != before {
-			r.showTerm()
-		}
-	}
-	if len(m.Entries) > 0 {
-		r.log.Append(m.Entries)
-	}
-	if r.gate != nil {
-		r.checkFloor()
-	}
-	if mustSync || m.Snapshot != nil {
-		r.awaitSync()
-	}
-	if last := len(r.syncing) - 1; last >= 0 {
-		r.syncing[last] = append(append(r.syncing[last], m.Responses...), votes...)
-	} else {
-		r.deliver(m.Responses)
-	}
-}
-
-func (r *replica) awaitSync() {
-	r.syncing = append(r.syncing, nil)
-	r.set.AfterSync(func() {
-		messages := r.syncing[0]
-		r.syncing = slices.Delete(r.syncing, 0, 1)
-		if !r.closed {
-			r.deliver(messages)
-		}
-	})
-}
-
-func (r *replica) deliver(messages []*raftpb.Message) {
-	for _, m := range messages {
-		if m.GetTo() == r.id {
-			r.step(m)
-			if r.term != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == r.term.number {
-				r.term.syncedThrough(m.GetIndex())
-			}
-		} else {
-			r.sendRaft(m)
-		}
-	}
-}
-
-func (r *replica) apply(m *raftpb.Message) {
-	for _, e := range m.Entries {
-		if r.set.Applying != nil {
-			r.set.Applying(r.shard, r.id, e)
-		}
-		if e.GetTerm() != r.applied.Term {
-			r.machine.Begin(e.GetTerm())
-		}
-		r.applied.Index, r.applied.Term = e.GetIndex(), e.GetTerm()
-		if e.GetType() == raftpb.EntryConfChange {
-			r.applyGroupChange(e)
-		} else {
-			r.applyCommands(e)
-		}
-	}
-	r.deliver(m.Responses)
-
-	if !r.unsaved {
-		r.unsaved = true
-		r.after(r.set.Lane.Jitter(saveAfter), r.save)
-	}
-	if r.space.Pending() >= saveBytes {
-		r.commit()
-	}
-	if r.term != nil {
-		r.term.advanced()
-	}
-}
-
-// An entry holds many commands, each behind its length.
-func (r *replica) applyCommands(e *raftpb.Entry) {
-	t := r.term
-	own := t != nil && t.number == e.GetTerm() && len(e.Data) > 0
-	if own {
-		t.entriesInFlight--
-	}
-	for data := e.Data; len(data) > 0; {
-		command, n := protowire.ConsumeBytes(data)
-		data = data[n:]
-		result := r.machine.Apply(command)
-		if own {
-			t.applied(result)
-		}
-	}
-}
-
-func (r *replica) save() {
-	if r.unsaved {
-		r.unsaved = false
-		r.commit()
-	}
-}
-
-// commit puts the machine's writes, its state and the applied position into the engine, atomically.
-func (r *replica) commit() {
-	r.applied.State = r.machine.State()
-	r.space.Set(appliedKey, wire.Encode(r.applied))
-	r.applied.State = nil
-	r.space.Commit()
-}
-
 func (r *replica) after(d time.Duration, f func()) {
 	r.set.Lane.After(d, func() {
 		if !r.closed {
@@ -380,34 +254,4 @@ func (r *replica) lastEntry() position {
 	index := r.log.LastIndex()
 	term, _ := r.log.Term(index) // The last entry's term is always kept.
 	return position{term, index}
-}
-
-// storage shows a replica's log and state to Raft.
-type storage struct{ *replica }
-
-func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	// The stored commit index is only a hint: it is not synced by itself.
-	term, vote, commit := s.log.HardState()
-	commit = max(min(commit, s.log.LastIndex()), s.applied.Index)
-	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}, confState(s.applied.Group), nil
-}
-
-func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.log.Entries(lo, hi, maxSize)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		s.set.Fatal(err)
-	}
-	return entries, err
-}
-
-func (s storage) Term(i uint64) (uint64, error) { return s.log.Term(i) }
-func (s storage) LastIndex() (uint64, error)    { return s.log.LastIndex(), nil }
-func (s storage) FirstIndex() (uint64, error)   { return s.log.FirstIndex(), nil }
-
-// Snapshot only tells Raft that one can be had. sendSnapshot makes it.
-func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	if s.set.transfers >= maxTransfers {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
-	return describe(s.applied), nil
 }

@@ -4,11 +4,16 @@
 // has synced it, that a Leader starts only after every earlier term is applied,
 // and that a replica which may have forgotten something cannot undo either.
 //
-//	replica.go     opening, Raft's messages, and storing and applying entries
+//	set.go         the replicas of one lane
+//	replica.go     opening, and driving Raft
+//	storage.go     the log as Raft sees it, and the messages that wait for its sync
+//	apply.go       applying entries, and saving what they led to
+//	message.go     Raft's messages on the wire
 //	election.go    when to campaign and to send heartbeats; idle shards are silent
 //	gate.go        the restart rule
 //	pledge.go      how the gate does without a voter that is away
-//	term.go        what a Leader may do: propose and confirm
+//	term.go        leading: proposals, and how the followers are doing
+//	confirm.go     making sure that a leader still leads, for reads
 //	serve.go       requests, their deadlines, and who answers them
 //	warm.go        keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// Applied state is committed to the engine when this much has gathered, or
+	// after saveAfter. The log has it meanwhile. Small batches keep a lane's
+	// pauses short; large ones store the machine's State less often.
+	saveBytes = 24 << 10
+	saveAfter = time.Second
+)
+
+// appliedKey holds a wire.Applied in every space.
+var appliedKey = []byte{0}
+
+func (r *replica) apply(m *raftpb.Message) {
+	for _, e := range m.Entries {
+		if r.set.Applying != nil {
+			r.set.Applying(r.shard, r.id, e)
+		}
+		if e.GetTerm() != r.applied.Term {
+			r.machine.Begin(e.GetTerm())
+		}
+		r.applied.Index, r.applied.Term = e.GetIndex(), e.GetTerm()
+		if e.GetType() == raftpb.EntryConfChange {
+			r.applyGroupChange(e)
+		} else {
+			r.applyCommands(e)
+		}
+	}
+	r.deliver(m.Responses)
+
+	if !r.unsaved {
+		r.unsaved = true
+		r.after(r.set.Lane.Jitter(saveAfter), r.save)
+	}
+	if r.space.Pending() >= saveBytes {
+		r.commit()
+	}
+	if r.term != nil {
+		r.term.advanced()
+	}
+}
+
+// An entry holds many commands, each behind its length.
+func (r *replica) applyCommands(e *raftpb.Entry) {
+	t := r.term
+	own := t != nil && t.number == e.GetTerm() && len(e.Data) > 0
+	if own {
+		t.entriesInFlight--
+	}
+	for data := e.Data; len(data) > 0; {
+		command, n := protowire.ConsumeBytes(data)
+		data = data[n:]
+		result := r.machine.Apply(command)
+		if own {
+			t.applied(result)
+		}
+	}
+}
+
+func (r *replica) save() {
+	if r.unsaved {
+		r.unsaved = false
+		r.commit()
+	}
+}
+
+// commit puts the machine's writes, its state and the applied position into the engine, atomically.
+func (r *replica) commit() {
+	r.applied.State = r.machine.State()
+	r.space.Set(appliedKey, wire.Encode(r.applied))
+	r.applied.State = nil
+	r.space.Commit()
+}

@@ -7,13 +7,19 @@
 //
 // The host starts no goroutine outside Run, and reads the time only from its
 // Clock. A simulation calls Step instead of Run.
+//
+//	receive.go    from a socket to a lane
+//	admission.go  which of the clients' requests a lane refuses
+//	port.go       a lane's envelopes, in and out
+//	worker.go     a lane of replicas
+//	keeper.go     the node's own lane
+//	compact.go    keeping the log within its size
 package host
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -165,87 +171,6 @@ func (h *Host) close() {
 // next timer is due. The caller syncs the logs.
 func (h *Host) Step() (worked bool, next time.Duration) { return h.loop.Step() }
 
-// Receive takes a frame from a peer, and keeps it.
-func (h *Host) Receive(from uint32, data []byte) error {
-	var frame wire.Frame
-	if err := frame.UnmarshalVTUnsafe(data); err != nil {
-		return fmt.Errorf("frame from node %d: %w", from, err)
-	}
-	h.distribute(from, frame.Envelopes)
-	return nil
-}
-
-// distribute posts envelopes to their lanes, at most two posts for each lane.
-func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
-	left := h.answerConfirms(from, envelopes)
-	for _, p := range h.ports {
-		urgent, plain := false, false
-		for _, e := range left {
-			if p.takes(e) {
-				urgent, plain = urgent || isUrgent(e), plain || !isUrgent(e)
-			}
-		}
-		if (urgent || plain) && p.lane.Backlog() > maxBacklog {
-			h.dropped.Add(1)
-			continue
-		}
-		if urgent {
-			p.lane.Hurry(func() { p.receiveAll(from, left, true) })
-		}
-		if plain {
-			p.lane.Post(func() { p.receiveAll(from, left, false) })
-		}
-	}
-}
-
-// answerConfirms returns the envelopes that are left, with the answers among them if they are for this node.
-func (h *Host) answerConfirms(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
-	var frame []byte
-	left := envelopes[:0]
-	for _, e := range envelopes {
-		ask := e.GetConfirm()
-		if ask == nil || ask.Ack {
-			left = append(left, e)
-		} else if answer := h.terms.Answer(ask); answer != nil {
-			e = &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Confirm{Confirm: answer}}
-			if from == h.cfg.Node {
-				left = append(left, e)
-			} else {
-				frame = appendEnvelope(slices.Grow(frame, 256), e)
-			}
-		}
-	}
-	if frame != nil {
-		h.cfg.Network.Send(from, frame)
-	}
-	return left
-}
-
-// Submit gives a client's request to this node's replica of a shard. Respond is
-// called once, and must not block.
-func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
-	w := h.workerOf(id)
-	if err := w.admit(req); err != nil {
-		h.refused.Add(1)
-		respond(&wire.Reply{Error: err})
-		return
-	}
-	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
-		w.admission.open.Add(-1)
-		respond(reply)
-	})
-	w.admission.open.Add(1)
-	serve := func() {
-		w.lane.Foreground()
-		w.replicas.Serve(id, r)
-	}
-	if isLookup(req) {
-		w.lane.Hurry(serve)
-	} else {
-		w.lane.Post(serve)
-	}
-}
-
 // Call sends a request to a shard's leader, wherever it is. Done must not block.
 func (h *Host) Call(id uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	h.keeper.lane.Post(func() { h.keeper.Call(id, req, timeout, done) })
@@ -319,23 +244,6 @@ func (h *Host) Stats() Stats {
 		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())
 	}
 	return stats
-}
-
-// workerOf hashes the id, since placement deals out consecutive ids in rounds.
-func (h *Host) workerOf(id uint32) *worker {
-	return h.workers[uint64(id*0x9E3779B1)*uint64(len(h.workers))>>32]
-}
-
-func (h *Host) portOf(e *wire.Envelope) *port {
-	if e.ToShard == 0 || e.Onward != 0 {
-		return h.keeper.port
-	}
-	return h.workerOf(e.ToShard).port
-}
-
-func (h *Host) deadline(req *wire.Request) time.Duration {
-	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
-	return h.cfg.Clock.Now() + min(timeout, maxTimeout)
 }
 
 type realClock struct{ start time.Time }

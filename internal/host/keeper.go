@@ -88,66 +88,6 @@ func (k *keeper) tickMonitor() {
 	}
 }
 
-// compact drops the log's oldest segments. An entry may go only when the state
-// that it led to is durable: save, flush the engine, move what is still needed
-// out of the segments, sync that, and only then delete them. It waits, within
-// a bound, for the followers that are catching up from them.
-func (k *keeper) compact() {
-	cfg := &k.host.cfg
-	segment, excess := cfg.Logs.Excess()
-	if !excess || k.compacting {
-		return
-	}
-	k.compacting = true
-	evacuate := make([]func(uint64), len(k.host.workers))
-	drop := func() {
-		k.Offload(func() {
-			if err := cfg.Logs.DropThrough(segment); err != nil {
-				cfg.Fatal(err)
-			}
-		}, func() { k.compacting = false })
-	}
-	move := func() {
-		k.onWorkers(func(i int, w *worker, done func()) {
-			evacuate[i](segment)
-			w.replicas.AfterSync(done)
-		}, func() {
-			k.log.Evacuate(segment, 0)
-			k.sync(drop)
-		})
-	}
-	save := func() {
-		k.onWorkers(func(i int, w *worker, done func()) {
-			evacuate[i] = w.replicas.Save()
-			done()
-		}, func() { k.Offload(cfg.Engine.Flush, move) })
-	}
-	feeds := make([]bool, len(k.host.workers))
-	k.onWorkers(func(i int, w *worker, done func()) {
-		feeds[i] = w.replicas.Feeds(segment)
-		done()
-	}, func() {
-		if k.compacting = !slices.Contains(feeds, true) || cfg.Logs.Overfull(); k.compacting {
-			save()
-		}
-	})
-}
-
-// onWorkers runs step on every worker's lane, and then next on this one.
-func (k *keeper) onWorkers(step func(i int, w *worker, done func()), next func()) {
-	left := len(k.host.workers)
-	done := func() {
-		k.lane.Post(func() {
-			if left--; left == 0 {
-				next()
-			}
-		})
-	}
-	for i, w := range k.host.workers {
-		w.lane.Post(func() { step(i, w, done) })
-	}
-}
-
 func (k *keeper) sync(done func()) { k.logs.Submit(func() { k.lane.Post(done) }) }
 
 // The keeper is the agent's shard.AgentEnv.

@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,16 +14,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const (
-	defaultTimeout = 5 * time.Second
-	maxTimeout     = time.Minute
-	// A lane with so many posts waiting drops what peers send it.
-	maxBacklog = 1 << 16
-	// An outbox that grew beyond this is not kept for reuse.
-	keepOutbox = 64 << 10
-)
+// A draft that grew beyond this is not kept for reuse.
+const keepDraftBytes = 64 << 10
 
-// port is a lane with its connection to the world. It gathers a turn's
+// port is a lane with its opening to the world. It gathers a turn's
 // envelopes into one frame for each node.
 type port struct {
 	host   *Host
@@ -37,18 +30,19 @@ type port struct {
 	serve func(shard uint32, req *shard.Request)
 	other func(from uint32, e *wire.Envelope)
 
-	outboxes map[uint32]*outbox
-	filled   []*outbox
-	local    []*wire.Envelope
+	drafts map[uint32]*draft
+	filled []*draft
+	local  []*wire.Envelope
 }
 
-type outbox struct {
+// draft is the frame that a turn is filling for one node.
+type draft struct {
 	node  uint32
 	frame []byte
 }
 
 func newPort(h *Host, owner lane.Owner) *port {
-	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, outboxes: map[uint32]*outbox{}}
+	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, drafts: map[uint32]*draft{}}
 	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, owner)
 	p.router = route.New(p.lane, p, cmp.Or(h.cfg.CourierAbove, route.DefaultCourierAbove))
 	h.ports = append(h.ports, p)
@@ -81,15 +75,15 @@ func (p *port) Send(node uint32, e *wire.Envelope) {
 		p.local = append(p.local, e)
 		return
 	}
-	box := p.outboxes[node]
-	if box == nil {
-		box = &outbox{node: node}
-		p.outboxes[node] = box
+	d := p.drafts[node]
+	if d == nil {
+		d = &draft{node: node}
+		p.drafts[node] = d
 	}
-	if len(box.frame) == 0 {
-		p.filled = append(p.filled, box)
+	if len(d.frame) == 0 {
+		p.filled = append(p.filled, d)
 	}
-	box.frame = appendEnvelope(box.frame, e)
+	d.frame = appendEnvelope(d.frame, e)
 }
 
 func appendEnvelope(frame []byte, e *wire.Envelope) []byte {
@@ -103,12 +97,12 @@ func appendEnvelope(frame []byte, e *wire.Envelope) []byte {
 }
 
 func (p *port) flush() {
-	for _, box := range p.filled {
-		if box.node != 0 {
-			p.host.cfg.Network.Send(box.node, box.frame)
+	for _, d := range p.filled {
+		if d.node != 0 {
+			p.host.cfg.Network.Send(d.node, d.frame)
 		}
-		if box.frame = box.frame[:0]; cap(box.frame) > keepOutbox {
-			box.frame = nil
+		if d.frame = d.frame[:0]; cap(d.frame) > keepDraftBytes {
+			d.frame = nil
 		}
 	}
 	p.filled = p.filled[:0]
@@ -116,25 +110,6 @@ func (p *port) flush() {
 		p.host.distribute(p.host.cfg.Node, p.local)
 		p.local = nil
 	}
-}
-
-// isUrgent reports whether an envelope is a step of a lookup.
-func isUrgent(e *wire.Envelope) bool {
-	switch body := e.Body.(type) {
-	case *wire.Envelope_Request:
-		return isLookup(body.Request)
-	case *wire.Envelope_Reply:
-		return body.Reply.GetRead() != nil || body.Reply.GetQuery() != nil || body.Reply.GetBucket() != nil
-	}
-	return e.GetConfirm() != nil
-}
-
-func isLookup(req *wire.Request) bool {
-	switch req.Op.(type) {
-	case *wire.Request_Query, *wire.Request_Get, *wire.Request_Read, *wire.Request_Bucket, *wire.Request_Relay:
-		return true
-	}
-	return false
 }
 
 func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e) == p }

@@ -1,5 +1,6 @@
 // Package budget divides a node's memory between its storage engine and the rest
-// of its heap, and paces the garbage collector to keep within it.
+// of its heap, and paces the garbage collector to keep within it. It also tells
+// when the data has outgrown that memory.
 package budget
 
 import (

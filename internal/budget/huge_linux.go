@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	hugePage     = 2 << 20
-	warmInterval = time.Second
+	hugePage      = 2 << 20
+	touchInterval = time.Second
 )
 
 // UseHugePages asks the kernel to back the heap with huge pages, since a miss in
@@ -21,7 +21,7 @@ const (
 // The first touch of a huge page can take 5 ms, which no lane can afford. So the
 // function that it returns keeps as many touched as the heap may fill before its
 // next collection, until its context ends. The heap grows from the lowest address up.
-func UseHugePages(memory int64) (warm func(context.Context)) {
+func UseHugePages(memory int64) (touch func(context.Context)) {
 	if memory < 1<<30 {
 		return func(context.Context) {}
 	}
@@ -31,7 +31,7 @@ func UseHugePages(memory int64) (warm func(context.Context)) {
 	runtime.GC()
 
 	return func(ctx context.Context) {
-		ticker := time.NewTicker(warmInterval)
+		ticker := time.NewTicker(touchInterval)
 		defer ticker.Stop()
 		for ctx.Err() == nil {
 			// Not the runtime's own goal, which is wild from the end of a collection until pace has run.

@@ -5,4 +5,4 @@ package budget
 import "context"
 
 // UseHugePages does nothing here.
-func UseHugePages(int64) (warm func(context.Context)) { return func(context.Context) {} }
+func UseHugePages(int64) (touch func(context.Context)) { return func(context.Context) {} }

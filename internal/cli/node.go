@@ -49,9 +49,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
 			runtime.GOMAXPROCS(bell.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
-			warm := budget.UseHugePages(cfg.MemoryBytes)
+			touchPages := budget.UseHugePages(cfg.MemoryBytes)
 			budget.PaceCollector(cfg.MemoryBytes)
-			go warm(cmd.Context()) // It ends with the process.
+			go touchPages(cmd.Context()) // It ends with the process.
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

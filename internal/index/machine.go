@@ -8,11 +8,12 @@
 //
 //	machine.go, entries.go, intents.go   the replicated state
 //	leader.go    requests, and the build's life
-//	indexer.go   fetching changes, and waiting for them
+//	indexer.go   fetching changes
+//	waits.go     waiting until the entries reflect a source
 //	intake.go    the queue of changes, and its backlog
 //	chunks.go    taking a backfill's chunks, and pacing their sources
 //	race.go      which of a chunk's entries a change may have overtaken
-//	view.go      showing changes to queries before they are logged
+//	shown.go     showing changes to queries before they are logged
 //	currency.go  lag and leases
 //	unique.go    claims, and lookups by a unique value
 //	validate.go  the last step of a unique build

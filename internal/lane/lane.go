@@ -7,15 +7,14 @@
 // an idle one. Lookups do not wait for a long turn: they are urgent, and the lane
 // yields to them between its other events.
 //
-// Code on a lane needs no locks, and is deterministic given the
-// order of posts and the clock.
+// Code on a lane needs no locks, and is deterministic given the order of posts
+// and the clock. The Loop gives a node's lanes their turns (loop.go).
 package lane
 
 import (
 	"container/heap"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,40 +60,6 @@ type Owner interface {
 	Flush()
 }
 
-// queue is events that any goroutine may add to.
-type queue struct {
-	mu     sync.Mutex
-	events []func()
-	since  time.Duration // when the oldest was added
-	// length counts those that have been taken too, until they have run.
-	length atomic.Int64
-	spare  []func()
-}
-
-func (q *queue) add(f func(), clock Clock) (first bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if first = len(q.events) == 0; first {
-		q.since = clock.Now()
-	}
-	q.events = append(q.events, f)
-	q.length.Add(1)
-	return first
-}
-
-func (q *queue) take() (events []func(), since time.Duration) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	events, q.events = q.events, q.spare
-	return events, q.since
-}
-
-func (q *queue) done(events []func()) {
-	q.length.Add(-int64(len(events)))
-	clear(events)
-	q.spare = events[:0]
-}
-
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
 	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner, handOff: bell.New()}
@@ -128,22 +93,6 @@ func (l *Lane) Hurry(f func()) {
 
 // Backlog returns how many posts have yet to run.
 func (l *Lane) Backlog() int { return int(l.posted.length.Load() + l.urgent.length.Load()) }
-
-// After runs f on the lane once d has passed, and never in this turn's timers.
-func (l *Lane) After(d time.Duration, f func()) {
-	l.timerN++
-	heap.Push(&l.timers, timer{at: l.Now() + d, order: l.timerN, f: f})
-	l.nextTimer.Store(int64(l.timers[0].at))
-}
-
-// Every runs f at each multiple of the interval. Lanes thus wake together,
-// which lets their messages share frames.
-func (l *Lane) Every(interval time.Duration, f func()) {
-	l.After(interval-l.Now()%interval, func() {
-		l.Every(interval, f)
-		f()
-	})
-}
 
 // Offload runs work that may block off the lane, and then done on it.
 func (l *Lane) Offload(work, done func()) {
@@ -204,25 +153,4 @@ func (l *Lane) runUrgent() bool {
 	l.urgent.done(events)
 	l.owner.FlushUrgent()
 	return true
-}
-
-type timer struct {
-	at    time.Duration
-	order uint64
-	f     func()
-}
-
-type timers []timer
-
-func (t timers) Len() int      { return len(t) }
-func (t timers) Swap(i, j int) { t[i], t[j] = t[j], t[i] }
-func (t timers) Less(i, j int) bool {
-	return t[i].at < t[j].at || t[i].at == t[j].at && t[i].order < t[j].order
-}
-func (t *timers) Push(x any) { *t = append(*t, x.(timer)) }
-func (t *timers) Pop() any {
-	old, n := *t, len(*t)-1
-	last := old[n]
-	old[n], *t = timer{}, old[:n]
-	return last
 }

@@ -19,17 +19,6 @@ const (
 	// A subscription ends this long after its fetch, or with so many bytes pushed.
 	subscriptionTime  = 2 * time.Second
 	subscriptionBytes = 256 << 10
-
-	// Writes bound for a live index shard are slowed when its backlog passes
-	// slowAfter. From refuseAfter on a growing share is refused, and at refuseAll all are.
-	slowAfter   = 100 * time.Millisecond
-	refuseAfter = 250 * time.Millisecond
-	refuseAll   = 750 * time.Millisecond
-	// A backlog is believed for this long. A silent shard throttles nobody.
-	backlogTrust = 700 * time.Millisecond
-
-	// Trims are rare, since each range delete costs the engine's readers a little.
-	trimInterval = 15 * time.Second
 )
 
 // feed is what the leader knows of one index shard.
@@ -152,49 +141,8 @@ func (l *leader) hearSpreads(b *build, spreads []*api.Spread) {
 	}
 }
 
-// pressure returns how long a write should wait for the index shards that it is bound for, or refuses it.
-func (l *leader) pressure(effects []*wire.Effect) (time.Duration, *api.Error) {
-	var backlog time.Duration
-	for _, e := range effects {
-		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTrust {
-			backlog = max(backlog, f.backlog)
-		}
-	}
-	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
-		return 0, shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
-	}
-	return min(backlog, refuseAll) / 20, nil
-}
-
 func (l *leader) forgetRemovedBuilds() {
 	maps.DeleteFunc(l.feeds, func(_ uint32, f *feed) bool { return l.build(f.build) == nil })
 	maps.DeleteFunc(l.scanners, func(build uint32, _ *scanner) bool { return l.build(build) == nil })
 	maps.DeleteFunc(l.widths, func(build uint32, _ map[string]uint32) bool { return l.build(build) == nil })
-}
-
-func (l *leader) scheduleTrim() {
-	l.trimAt = l.term.Now() + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
-}
-
-// trimLog drops the changes that every index shard has made durable. If the log
-// is over its bound even so, the shards that hold it back lose their coverage.
-func (l *leader) trimLog(now time.Duration) {
-	size, limit := l.logBytes(), uint64(l.options.MaxLogBytes)
-	if l.trimming || size == 0 || now < l.trimAt && size <= limit {
-		return
-	}
-	l.scheduleTrim()
-	through := l.state.Lsn
-	for _, b := range l.builds {
-		for _, r := range b.Ranges {
-			through = min(through, max(l.feedOf(b, r.Shard).checkpoint, b.scan.Start))
-		}
-	}
-	if size > limit {
-		through = max(through, l.state.Trimmed+(l.state.Lsn-l.state.Trimmed+7)/8)
-	}
-	if through > l.state.Trimmed {
-		l.trimming = true
-		l.propose(&wire.BaseCommand{Trim: through}, func(any) { l.trimming = false })
-	}
 }

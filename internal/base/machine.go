@@ -11,14 +11,17 @@
 // only after all earlier terms: so nothing can come between the read and the apply.
 //
 //	machine.go, changelog.go, results.go   the replicated state
-//	leader.go   reads, and upkeep
-//	records.go  the records that the leader last used, in memory
-//	write.go    a write, from latch to commit
-//	effects.go  what a write does to each index
-//	feed.go     shipping changes to index shards
-//	lease.go    leave marks, and the leases that rest on them
-//	scan.go     backfilling a new index
-//	verify.go   what an index should hold, and repairing it
+//	leader.go    reads, and upkeep
+//	records.go   the records that the leader last used, in memory
+//	write.go     a write, from latch to commit
+//	effects.go   what a write does to each index
+//	feed.go      shipping changes to index shards
+//	lease.go     leave marks, and the leases that rest on them
+//	pressure.go  slowing writes for an index shard that is behind
+//	trim.go      dropping the changes that every index has
+//	backfill.go  scanning the records for a new index
+//	sample.go    finding the values that a new index should spread
+//	verify.go    what an index should hold, and repairing it
 package base
 
 import (

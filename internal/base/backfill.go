@@ -2,15 +2,11 @@ package base
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/failpoint"
-	"github.com/ledgerline/ledgerline/internal/schema"
-	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -174,39 +170,4 @@ func (l *leader) endChunk(c *chunk) {
 		c.busy = false
 		l.startScans()
 	})
-}
-
-const (
-	sampleRows   = 512
-	sampleValues = 16
-)
-
-// sample counts the values of the shard's first and last records. Keys often
-// rise with time, so these are its oldest and its newest. Any answer is safe.
-func (l *leader) sample(req *shard.Request, s *wire.Sample) {
-	x, counts := schema.NewIndex(l.table, s.Definition), map[string]uint32{}
-	reply := &wire.SampleReply{Rows: l.state.Rows}
-	for _, reverse := range []bool{false, true} {
-		left := min(sampleRows, l.state.Rows) / 2
-		l.space.Scan([]byte{recordPrefix}, []byte{recordPrefix + 1}, reverse, func(key, value []byte) bool {
-			if left == 0 {
-				return false
-			}
-			var stored wire.Stored
-			wire.MustDecode(&stored, value)
-			if entry, ok, _ := x.Entry(stored.Record, key[1:]); ok {
-				counts[string(valueOf(entry))]++
-				reply.Entries++
-			}
-			reply.Sampled++
-			left--
-			return true
-		})
-	}
-	values := slices.Sorted(maps.Keys(counts))
-	slices.SortStableFunc(values, func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
-	for _, v := range values[:min(len(values), sampleValues)] {
-		reply.Values, reply.Counts = append(reply.Values, []byte(v)), append(reply.Counts, counts[v])
-	}
-	req.Reply(&wire.Reply{Result: &wire.Reply_Sample{Sample: reply}})
 }

@@ -1,0 +1,33 @@
+package base
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// Writes bound for a live index shard are slowed when its backlog passes
+	// slowAfter. From refuseAfter on a growing share is refused, and at refuseAll all are.
+	slowAfter   = 100 * time.Millisecond
+	refuseAfter = 250 * time.Millisecond
+	refuseAll   = 750 * time.Millisecond
+	// A backlog is believed for this long. A silent shard throttles nobody.
+	backlogTrust = 700 * time.Millisecond
+)
+
+// pressure returns how long a write should wait for the index shards that it is bound for, or refuses it.
+func (l *leader) pressure(effects []*wire.Effect) (time.Duration, *api.Error) {
+	var backlog time.Duration
+	for _, e := range effects {
+		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTrust {
+			backlog = max(backlog, f.backlog)
+		}
+	}
+	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
+		return 0, shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
+	}
+	return min(backlog, refuseAll) / 20, nil
+}

@@ -1,0 +1,37 @@
+package base
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Trims are rare, since each range delete costs the engine's readers a little.
+const trimInterval = 15 * time.Second
+
+func (l *leader) scheduleTrim() {
+	l.trimAt = l.term.Now() + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
+}
+
+// trimLog drops the changes that every index shard has made durable. If the log
+// is over its bound even so, the shards that hold it back lose their coverage.
+func (l *leader) trimLog(now time.Duration) {
+	size, limit := l.logBytes(), uint64(l.options.MaxLogBytes)
+	if l.trimming || size == 0 || now < l.trimAt && size <= limit {
+		return
+	}
+	l.scheduleTrim()
+	through := l.state.Lsn
+	for _, b := range l.builds {
+		for _, r := range b.Ranges {
+			through = min(through, max(l.feedOf(b, r.Shard).checkpoint, b.scan.Start))
+		}
+	}
+	if size > limit {
+		through = max(through, l.state.Trimmed+(l.state.Lsn-l.state.Trimmed+7)/8)
+	}
+	if through > l.state.Trimmed {
+		l.trimming = true
+		l.propose(&wire.BaseCommand{Trim: through}, func(any) { l.trimming = false })
+	}
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -48,10 +49,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				os.Exit(1)
 			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
-			runtime.GOMAXPROCS(bell.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
-			touchPages := budget.UseHugePages(cfg.MemoryBytes)
-			budget.PaceCollector(cfg.MemoryBytes)
-			go touchPages(cmd.Context()) // It ends with the process.
+			tuneRuntime(cmd.Context(), cores, cfg)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}
@@ -63,7 +61,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Dir, "dir", "", "the folder for its data")
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
-	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC, from clients and other nodes")
+	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")
 	f.StringVar(&cfg.AdvertiseHTTP, "advertise-http", "", "where others reach --http, if that differs")
@@ -84,6 +82,14 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of text")
 	return cmd
+}
+
+// tuneRuntime fits the Go runtime to a node that has the process to itself.
+func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
+	runtime.GOMAXPROCS(bell.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
+	touchPages := budget.UseHugePages(cfg.MemoryBytes)
+	budget.PaceCollector(cfg.MemoryBytes)
+	go touchPages(ctx) // It ends with the process.
 }
 
 func newLogger(level slog.Level, asJSON bool) *slog.Logger {

@@ -115,9 +115,9 @@ func askFor[Request, Reply any](ctx context.Context, c *Client,
 func (c *Client) ask(ctx context.Context, f func(context.Context, api.AdminClient) error) error {
 	bounded, cancel := context.WithDeadline(ctx, c.deadline(ctx, time.Now()))
 	defer cancel()
-	defer context.AfterFunc(c.life, cancel)()
+	defer context.AfterFunc(c.crew.Life, cancel)()
 	var last *api.Error
-	for round := 0; c.life.Err() == nil; round++ {
+	for round := 0; c.crew.Life.Err() == nil; round++ {
 		node, err := c.probe(bounded)
 		if err == nil {
 			if err = f(bounded, node); err == nil {

@@ -193,7 +193,7 @@ func (k *call) tryLeader(leader uint32, now time.Time) *api.Error {
 	link := k.client.link(leader)
 	switch err := k.send(link, now); {
 	case err == nil:
-	case k.client.life.Err() != nil:
+	case k.client.crew.Life.Err() != nil:
 		return closedError()
 	case errors.Is(err, errLinkFull) && !link.suspect.Load():
 		return api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")

@@ -124,7 +124,7 @@ func (c *Client) suspectCatalog(now time.Time) {
 // joinRefresh needs catalog.mu. It returns nil if the client is closed.
 func (c *Client) joinRefresh() *refresh {
 	if !c.catalog.running {
-		if c.catalog.running = c.spawn(c.runRefreshes); !c.catalog.running {
+		if c.catalog.running = c.crew.Go(c.runRefreshes); !c.catalog.running {
 			return nil
 		}
 	}

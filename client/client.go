@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/crew"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -61,6 +62,7 @@ type Config struct {
 // Client talks to one cluster.
 type Client struct {
 	config  Config
+	crew    *crew.Crew
 	catalog catalog
 	admin   admin
 
@@ -68,12 +70,6 @@ type Client struct {
 	routes  registry[*route]        // by shard
 	indexes registry[*schema.Index] // by build
 	relays  relays
-
-	// life ends at Close, and every goroutine of the client with it.
-	life    context.Context
-	end     context.CancelFunc
-	spawnMu sync.Mutex
-	workers sync.WaitGroup
 }
 
 // Dial returns a client once some node has given it the catalog.
@@ -91,8 +87,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	c := &Client{config: config}
-	c.life, c.end = context.WithCancel(context.Background())
+	c := &Client{config: config, crew: crew.New()}
 	c.catalog.view.Store(&topology.View{})
 	if config.View != nil {
 		return c, nil
@@ -105,23 +100,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 
 // Close ends the calls in progress and closes all connections.
 func (c *Client) Close() error {
-	c.spawnMu.Lock()
-	c.end()
-	c.spawnMu.Unlock()
-	c.workers.Wait()
+	c.crew.Stop()
 	c.admin.close()
 	return nil
-}
-
-// spawn starts a goroutine that Close waits for, unless Close has begun.
-func (c *Client) spawn(f func()) bool {
-	c.spawnMu.Lock()
-	defer c.spawnMu.Unlock()
-	if c.life.Err() != nil {
-		return false
-	}
-	c.workers.Go(f)
-	return true
 }
 
 // connect makes a gRPC connection that dials when it is first used.

@@ -91,7 +91,7 @@ func (x Index) AwaitReady(ctx context.Context, watch func(*api.IndexStatusReply)
 		}
 		select {
 		case <-time.After(pause):
-		case <-x.table.client.life.Done():
+		case <-x.table.client.crew.Life.Done():
 			return closedError()
 		case <-ctx.Done():
 			return withCause(ctx, api.Errorf(api.Error_INDEX_NOT_READY, "gave up waiting for index %q, whose build goes on", x.name))

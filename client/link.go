@@ -176,8 +176,8 @@ func (l *link) dial(now time.Time) bool {
 	if node == nil || now.Before(l.redialAt) {
 		return false
 	}
-	ctx, hangUp := context.WithCancelCause(l.client.life)
-	if !l.client.spawn(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, view.Cluster)) }) {
+	ctx, hangUp := context.WithCancelCause(l.client.crew.Life)
+	if !l.client.crew.Go(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, view.Cluster)) }) {
 		hangUp(nil)
 		return false
 	}

@@ -24,8 +24,8 @@ const firstByteTimeout = 10 * time.Second
 // One that nobody accepts in time is closed, so that clients cannot keep nodes out.
 func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, serveGuest func(*GuestConn)) net.Listener {
 	d := &diverter{Listener: l, t: t, serving: serving, serveGuest: serveGuest, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
-	d.open, d.close = context.WithCancel(t.ctx)
-	t.spawn(d.acceptAll)
+	d.open, d.close = context.WithCancel(t.crew.Life)
+	t.crew.Go(d.acceptAll)
 	return d
 }
 
@@ -69,7 +69,7 @@ func (d *diverter) acceptAll() {
 			// Whoever accepts from us decides whether to back off or to give up.
 			d.pass(arrival{err: err})
 			d.held.Release(1)
-		} else if !d.t.spawn(func() { d.sort(conn) }) {
+		} else if !d.t.crew.Go(func() { d.sort(conn) }) {
 			_ = conn.Close()
 		}
 	}
@@ -78,7 +78,7 @@ func (d *diverter) acceptAll() {
 func (d *diverter) sort(conn net.Conn) {
 	release := sync.OnceFunc(func() { d.held.Release(1) })
 	defer release()
-	defer context.AfterFunc(d.t.ctx, func() { _ = conn.Close() })()
+	defer context.AfterFunc(d.t.crew.Life, func() { _ = conn.Close() })()
 	first := make([]byte, 1)
 	_ = conn.SetDeadline(time.Now().Add(firstByteTimeout))
 	switch _, err := io.ReadFull(conn, first); {

@@ -27,7 +27,7 @@ type GuestConn struct {
 }
 
 func (t *Transport) acceptGuest(raw net.Conn, serving *tls.Config, serve func(*GuestConn), admitted func()) {
-	life, hangUp := context.WithCancel(t.ctx)
+	life, hangUp := context.WithCancel(t.crew.Life)
 	defer hangUp()
 	if conn, state, err := framed.Accept(life, raw, serving); err == nil {
 		serve(&GuestConn{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
@@ -59,7 +59,7 @@ func (g *GuestConn) Serve(ctx context.Context, maxBytes uint32, receive func([]b
 	defer pump.Wait()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	defer context.AfterFunc(g.t.ctx, end)()
+	defer context.AfterFunc(g.t.crew.Life, end)()
 	pump.Go(func() {
 		_ = g.Pump(ctx, g.Outbox) // Whatever failed, the client sends again what is unanswered.
 		end()

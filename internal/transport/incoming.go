@@ -14,7 +14,7 @@ import (
 
 // servePeer runs a connection that a peer has made, until it ends.
 func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
-	life, hangUp := context.WithCancelCause(t.ctx)
+	life, hangUp := context.WithCancelCause(t.crew.Life)
 	defer func() { hangUp(err) }()
 	conn, state, err := framed.Accept(life, raw, serving)
 	if err != nil {

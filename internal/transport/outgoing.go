@@ -25,12 +25,12 @@ const (
 
 // runSender keeps a connection to the peer for as long as there are frames for it.
 func (p *peer) runSender() {
-	for backoff := firstBackoff; p.t.ctx.Err() == nil; {
+	for backoff := firstBackoff; p.t.crew.Life.Err() == nil; {
 		connected, err := p.connectAndSend()
 		if connected {
 			backoff = firstBackoff
 		}
-		if err != nil && p.t.ctx.Err() == nil {
+		if err != nil && p.t.crew.Life.Err() == nil {
 			if backoff == firstBackoff {
 				p.t.log.Info("no connection to a peer", "peer", p.id, "reason", err)
 			}
@@ -54,7 +54,7 @@ func (p *peer) pause(backoff time.Duration) {
 	select {
 	case <-time.After(backoff/2 + rand.N(backoff/2)):
 	case <-p.greeted:
-	case <-p.t.ctx.Done():
+	case <-p.t.crew.Life.Done():
 	}
 }
 
@@ -64,7 +64,7 @@ func (p *peer) awaitFrames() bool {
 		case <-p.outbox.Ready():
 		case <-time.After(idleTimeout):
 			return false
-		case <-p.t.ctx.Done():
+		case <-p.t.crew.Life.Done():
 			return false
 		}
 	}
@@ -123,7 +123,7 @@ func (p *peer) dial() (_ *connection, err error) {
 	if node == nil {
 		return nil, errors.New("its address is not known")
 	}
-	life, hangUp := context.WithCancelCause(p.t.ctx)
+	life, hangUp := context.WithCancelCause(p.t.crew.Life)
 	defer time.AfterFunc(patience, func() { hangUp(errSilent) }).Stop()
 	defer func() {
 		if err != nil {
@@ -141,7 +141,7 @@ func (p *peer) dial() (_ *connection, err error) {
 	}
 	c := p.t.newConnection(life, hangUp, conn)
 	wait, err := p.t.poller.Serve(conn.Socket(), p.receiver(c))
-	if err == nil && !p.t.spawn(func() { hangUp(wait(life)) }) {
+	if err == nil && !p.t.crew.Go(func() { hangUp(wait(life)) }) {
 		err = wait(life) // The transport is closing.
 	}
 	return c, err

@@ -64,7 +64,7 @@ func (p *peer) flush() {
 	}
 	p.outbox.Wake()
 	if !p.sending.Load() && p.sending.CompareAndSwap(false, true) {
-		p.t.spawn(p.runSender)
+		p.t.crew.Go(p.runSender)
 	}
 }
 

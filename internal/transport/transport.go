@@ -15,12 +15,12 @@
 package transport
 
 import (
-	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/crew"
 	"github.com/ledgerline/ledgerline/internal/poller"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -39,6 +39,7 @@ type Host interface {
 type Transport struct {
 	dialer *Dialer
 	log    *slog.Logger
+	crew   *crew.Crew
 	self   atomic.Pointer[wire.Identity]
 	// host is set once, before ready is closed.
 	host  Host
@@ -51,11 +52,6 @@ type Transport struct {
 		sync.Mutex
 		all []flusher
 	}
-
-	ctx     context.Context
-	cancel  context.CancelFunc
-	mu      sync.Mutex // orders the start of a worker with Close
-	workers sync.WaitGroup
 }
 
 // New returns a transport that tells callers who it is, but takes no frames
@@ -65,8 +61,7 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{poller: sockets, dialer: dialer, log: log, ready: make(chan struct{})}
-	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: crew.New(), ready: make(chan struct{})}
 	t.self.Store(self)
 	return t, nil
 }
@@ -85,10 +80,7 @@ func (t *Transport) Attach(h Host) {
 
 // Close hangs up on every peer.
 func (t *Transport) Close() {
-	t.mu.Lock()
-	t.cancel()
-	t.mu.Unlock()
-	t.workers.Wait()
+	t.crew.Stop()
 	t.poller.Close()
 }
 
@@ -134,15 +126,4 @@ func (t *Transport) peer(id uint32) *peer {
 		p, _ = t.peers.LoadOrStore(id, newPeer(t, id))
 	}
 	return p.(*peer)
-}
-
-// spawn starts a goroutine that Close waits for, unless Close has begun.
-func (t *Transport) spawn(work func()) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ctx.Err() != nil {
-		return false
-	}
-	t.workers.Go(work)
-	return true
 }

@@ -33,7 +33,7 @@ Identical runs differed by up to a half in p99, and a twentieth in CPU. `baselin
 At 40,000 a second on 22 cores, with a 400 µs cycle, the median login went from 4.5 ms to 3.0, and to 2.5 once lanes sent at once.
 Leader leases would remove the round altogether. We did not build them: the design lets only marks lean on clocks.
 
-**What is left.** We did not reach 100,000 a second within the limits, or 2 ms at 12,000. The nodes do serve 100,000 a second, at about 170 µs
+**What was left then** (`lookups-first.md` goes on from here). We did not reach 100,000 a second within the limits, or 2 ms at 12,000. The nodes do serve 100,000 a second, at about 170 µs
 each, but with a p99 of 50 ms and more. `perf sched` at 45,000 a second shows why the tail comes so early: with a third of every CPU idle,
 2,000 times a second a thread that was ready waited over 1 ms behind a running one, and 370 times over 3 ms. This kernel packs threads onto busy
 CPUs and ticks at 250 Hz. By our count a lookup passes about ten wake-ups, and most are now in gRPC, at the client and at the node.

@@ -24,8 +24,10 @@ machines, and each file says how far to trust its own.
 **Speed**
 - [baseline](baseline.md): the first working commit against the latest; marks against checks; what TLS costs.
 - [wake-ups](wake-ups.md): one polling loop for each node, and fewer hops for a lookup.
+- [lookups-first](lookups-first.md): where the lookups' tail came from; framed connections for clients, and lookups that overtake writes.
 - [transport](transport.md): plain frames between nodes, instead of gRPC.
 - [cpu-per-operation](cpu-per-operation.md): small caches and fewer allocations.
+- [failover](failover.md): a busy node beats briskly, and one that returns is caught up gently.
 - [client-failover](client-failover.md): the client judges nodes, not requests.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 

@@ -32,6 +32,6 @@ list of ideas, but in a library's pool.
 
 **Not tried.**
 - Point lookups for unique values. Entries would need a second layout, and a `Get` cost about 15 µs where the scan cost 22.
-- Letting followers take the leader's word that a claimed value has no entry. It would save about 1%, and change the rule that P2 rests on.
+- Letting followers take the leader's word that a claimed value has no entry. It would save about 1%, and change the rule that P2 rests on. (Built later, in 826cd53.)
 - Raft's own allocations, about a third of the time spent allocating. They are inside the library, which also clones each proposal by reflection.
 - Spreading ticks and commits over more turns. By the profile a lane's tick takes about 0.4 ms on average, and we could not time the longest ones.

@@ -25,7 +25,7 @@ kernel zeroing huge pages: 3 to 5 ms each, on whichever lane allocated. A node's
 a short benchmark never left that phase, and neither does a node in its first minute. Now a goroutine touches them first (`budget/huge_linux.go`).
 The price: a large node's resident memory is its heap's goal from the start. Our earlier finding that "no collection is worse" had been this too.
 
-**2. Framed connections** (`framed`, `server/session.go`). A gRPC stream cost a request two goroutines' wake-ups at each end. Now the caller
+**2. Framed connections** (`framed`, `server/framed.go`). A gRPC stream cost a request two goroutines' wake-ups at each end. Now the caller
 writes to the socket itself, and the node's loop reads and answers. The median login went from 1.02 to 0.89 ms and from 0.95 to 0.77 in two pairs of runs, and the generator
 from 168 to 135 µs an operation. The price: a second carrier for the same messages, and no HTTP/2 proxy between a Go client and the nodes.
 

@@ -32,10 +32,9 @@ to 21 cores busy at either rate, so the transport was not what decided. With 100
 (3.9 to 4.2 cores in all, against 3.6 to 4.2).
 
 **Why direct all the same.** Plain frames won on CPU, and let the gRPC port take a small limit on message size. Between direct
-and queued these numbers favour the simpler, queued. Direct stays because the work on the lanes' wake-ups builds on it. If
-that ends without a gain, remove `writer.go` and `socket.go`.
+and queued these numbers favour the simpler, queued. Direct stays because the node's loop builds on it (`wake-ups.md`).
 
-**What went wrong.** Reading without telling the runtime (`quiet_linux.go`) did nothing at first: the limit on connections
+**What went wrong.** Reading without telling the runtime (now in `poller`) did nothing at first: the limit on connections
 wrapped each socket and hid its descriptor, and the code fell back in silence. With the limit moved, 100 idle nodes took 3.3,
 2.9 and 2.7 cores, in turn with 4.0, 3.5 and 3.4 before, on a busy machine.
 

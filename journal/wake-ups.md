@@ -18,7 +18,7 @@ Identical runs differed by up to a half in p99, and a twentieth in CPU. `baselin
 | And the second follower's confirmation waits for other traffic (085573d) | (in the row above) | | Dropped: no gain in CPU that we could see, and it gives up the faster of two answers. |
 | **One loop polls all links and naps between cycles** (9c3e21e; figures at 180dff9) | 620–790 | 3.6–6.3; 21–57 at 50,000 | Kept. |
 | Huge pages for the heap (22 cores) | 747 → 611 | 8.5 → 6.2 at 12,000 | Kept, on Linux, for nodes with 1 GB or more. |
-| A short time slice for the loop's thread | no change | 19.5 → 13.8 at 40,000 once, nothing another time, 20.9 → 16.8 at 45,000 a third | Kept, on weak evidence. |
+| A short time slice for the loop's thread | no change | 19.5 → 13.8 at 40,000 once, nothing another time, 20.9 → 16.8 at 45,000 a third | Kept on weak evidence, and later found harmful (`lookups-first.md`). |
 | A cycle of 100 µs instead of 200 | 711 → 850 | 16.8 → 11.6 at 45,000; median 1.5 → 1.1 at 12,000 | Kept: the wait matters more than the CPU. |
 | A cycle of 500 µs | 617 | 41.5 at 45,000 | No. |
 | `sched_yield` after turns; pushing woken goroutines out of the loop's next slot (180dff9); pinning nodes to cores; no garbage collection | | within the noise, or worse | Dropped. |

@@ -38,12 +38,12 @@ func (k *keeper) compact() {
 			done()
 		}, func() { k.Offload(cfg.Engine.Flush, move) })
 	}
-	feeds := make([]bool, len(k.host.workers))
+	needed := make([]bool, len(k.host.workers))
 	k.onWorkers(func(i int, w *worker, done func()) {
-		feeds[i] = w.replicas.Feeds(segment)
+		needed[i] = w.replicas.NeedsLog(segment)
 		done()
 	}, func() {
-		if k.compacting = !slices.Contains(feeds, true) || cfg.Logs.Overfull(); k.compacting {
+		if k.compacting = !slices.Contains(needed, true) || cfg.Logs.Overfull(); k.compacting {
 			save()
 		}
 	})

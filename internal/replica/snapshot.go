@@ -54,19 +54,19 @@ func describe(a *wire.Applied) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(a.Term), ConfState: confState(a.Group)}}
 }
 
-// Feeds reports whether a live follower has yet to be sent an entry in the log's
+// NeedsLog reports whether a live follower has yet to be sent an entry in the log's
 // segments up to this one. Were they dropped it would need a snapshot, and one
 // that takes longer than the log lasts would be followed by another, for ever.
-func (s *Set) Feeds(segment uint64) (feeds bool) {
+func (s *Set) NeedsLog(segment uint64) (needed bool) {
 	for _, r := range s.replicas {
 		if r.term == nil {
 			continue
 		}
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			feeds = feeds || r.term.alive(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
+			needed = needed || r.term.alive(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
 		})
 	}
-	return feeds
+	return needed
 }
 
 func (t *term) sendSnapshot(to uint64) {

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ const (
 	// Visibility is probed once for so many operations, within these rates a second.
 	opsPerProbe          = 200
 	minProbes, maxProbes = 2, 50
+	// One goroutine hands out at most so many operations a second. It must wake a worker for each.
+	dispatcherRate = 50_000
 	// The schedule looks at its context at least this often.
 	longestSleep = 50 * time.Millisecond
 )
@@ -90,14 +93,6 @@ type run struct {
 	start    oracle.Time
 	followed float64
 
-	// The schedule's own.
-	rng     *rand.Rand
-	workers int
-	// The merchants of the latest creates, in a ring.
-	creators []int32
-	created  int
-
-	jobs     chan job
 	finished sync.WaitGroup
 	failures struct {
 		sync.Mutex
@@ -105,62 +100,85 @@ type run struct {
 	}
 }
 
+// dispatcher keeps a share of the schedule, with workers of its own.
+type dispatcher struct {
+	*run
+	index, count int
+	rng          *rand.Rand
+	jobs         chan job
+	workers      int
+	// The merchants of the latest creates, in a ring.
+	creators []int32
+	created  int
+}
+
 // Run sends the load, and returns when every call has ended. If ctx ends, it
 // sends no more, but lets calls finish so that their outcomes are known.
 func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 	g.runs++
-	r := &run{
-		Generator: g, Plan: plan, start: g.time(plan.Start), followed: plan.Mix.followed(),
-		rng:  rand.New(rand.NewPCG(g.Data.Seed, g.runs<<32|uint64(g.Part.Index))),
-		jobs: make(chan job),
-	}
+	r := &run{Generator: g, Plan: plan, start: g.time(plan.Start), followed: plan.Mix.followed()}
 	r.failures.Errors = Errors{map[string]int64{}, map[string]string{}}
-	from := r.start.Add(-plan.Warmup)
-	to := r.start
+	count := 1
 	for _, phase := range plan.Phases {
-		to = to.Add(phase.Duration)
-		r.schedule(ctx, phase.Rate/float64(g.Part.Count), from, to)
-		from = to
+		count = max(count, int(math.Ceil(phase.Rate/float64(g.Part.Count)/dispatcherRate)))
 	}
-	close(r.jobs)
+	for i := range count {
+		d := &dispatcher{
+			run: r, index: i, count: count, jobs: make(chan job),
+			rng: rand.New(rand.NewPCG(g.Data.Seed, uint64(i)<<48|g.runs<<32|uint64(g.Part.Index))),
+		}
+		r.finished.Go(func() { d.keep(ctx) })
+	}
 	r.finished.Wait()
 	return r.failures.Errors
 }
 
-// schedule spaces operations evenly, with the parts taking turns.
-func (r *run) schedule(ctx context.Context, rate float64, from, to oracle.Time) {
-	gap := 1e6 / (rate * r.Mix.scheduled())
-	probeGap := 1e6 / min(max(rate/opsPerProbe, minProbes), maxProbes)
-	r.creators = make([]int32, 1+int(rate*oracle.Recent.Seconds()*r.Mix[report.Create]/r.Mix.total()))
-	r.created = 0
+func (d *dispatcher) keep(ctx context.Context) {
+	defer close(d.jobs)
+	from, to := d.start.Add(-d.Warmup), d.start
+	for _, phase := range d.Phases {
+		to = to.Add(phase.Duration)
+		d.schedule(ctx, phase.Rate/float64(d.Part.Count), from, to)
+		from = to
+	}
+}
 
-	next, nextProbe := gap*float64(r.Part.Index)/float64(r.Part.Count), 0.0
+// schedule spaces operations evenly, with the parts and their dispatchers taking turns.
+func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to oracle.Time) {
+	rate, turns := partRate/float64(d.count), float64(d.Part.Count)*float64(d.count)
+	gap := 1e6 / (rate * d.Mix.scheduled())
+	probeGap := 1e6 * float64(d.count) / min(max(partRate/opsPerProbe, minProbes), maxProbes)
+	d.creators = make([]int32, 1+int(rate*oracle.Recent.Seconds()*d.Mix[report.Create]/d.Mix.total()))
+	d.created = 0
+
+	next := gap * float64(d.Part.Index+int64(d.index)*d.Part.Count) / turns
+	nextProbe := probeGap * float64(d.index) / float64(d.count)
 	for due := from + oracle.Time(next); due < to && ctx.Err() == nil; {
-		now := r.now()
+		now := d.now()
 		if due > now {
 			sleep(min(due.Sub(now), longestSleep))
 			continue
 		}
 		for ; due <= now && due < to; due = from + oracle.Time(next) {
-			r.dispatch(r.draw(due))
+			d.dispatch(d.draw(due))
 			if next += gap; next > nextProbe {
 				nextProbe += probeGap
-				r.dispatch(r.drawProbe(due))
+				d.dispatch(d.drawProbe(due))
 			}
 		}
 	}
 }
 
-func (r *run) draw(due oracle.Time) job {
-	j := job{kind: r.Mix.draw(r.rng.Float64()), due: due}
+func (d *dispatcher) draw(due oracle.Time) job {
+	j := job{kind: d.Mix.draw(d.rng.Float64()), due: due}
 	switch j.kind {
 	case report.Create:
-		j.merchant = r.drawMerchant(r.rng)
-		r.creators[r.created%len(r.creators)] = int32(j.merchant)
-		r.created++
+		j.merchant = d.drawMerchant(d.rng)
+		d.creators[d.created%len(d.creators)] = int32(j.merchant)
+		d.created++
 	case report.Close:
-		if j.recent = r.created > 0 && r.rng.IntN(2) == 0; j.recent {
-			j.merchant = int64(r.creators[r.rng.IntN(min(r.created, len(r.creators)))])
+		if j.recent = d.created > 0 && d.rng.IntN(2) == 0; j.recent {
+			j.merchant = int64(d.creators[d.rng.IntN(min(d.created, len(d.creators)))])
 		}
 	}
 	return j
@@ -173,25 +191,25 @@ func (r *run) drawMerchant(rng *rand.Rand) int64 {
 	return r.Data.Merchant(rng.Float64())
 }
 
-func (r *run) drawProbe(due oracle.Time) job {
-	if r.Mix[report.StatusList] > 0 && r.rng.IntN(2) == 0 {
+func (d *dispatcher) drawProbe(due oracle.Time) job {
+	if d.Mix[report.StatusList] > 0 && d.rng.IntN(2) == 0 {
 		return job{kind: report.StatusVisible, due: due}
 	}
 	return job{kind: report.Visible, due: due}
 }
 
-func (r *run) dispatch(j job) {
+func (d *dispatcher) dispatch(j job) {
 	select {
-	case r.jobs <- j:
+	case d.jobs <- j:
 		return
 	default:
 	}
-	if r.workers < r.MaxInFlight {
-		r.workers++
-		w := &worker{run: r, rng: rand.New(rand.NewPCG(r.rng.Uint64(), 0)), first: j}
-		r.finished.Go(w.work)
+	if d.workers*d.count < d.MaxInFlight {
+		d.workers++
+		w := &worker{run: d.run, jobs: d.jobs, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0)), first: j}
+		d.finished.Go(w.work)
 	} else if j.kind < report.Operations {
-		r.finish(j.kind, j.due, j.due, errNoWorker)
+		d.finish(j.kind, j.due, j.due, errNoWorker)
 	}
 }
 

@@ -38,6 +38,7 @@ type worker struct {
 	*run
 	rng   *rand.Rand
 	first job
+	jobs  <-chan job
 }
 
 func (w *worker) work() {

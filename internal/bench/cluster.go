@@ -37,6 +37,7 @@ type ClusterOptions struct {
 	NodeFlags []string         `json:"node_flags,omitempty"`
 	Layout    quillmart.Layout `json:"layout"`
 	TLS       bool             `json:"tls,omitempty"`
+	ShareCPUs bool             `json:"share_cpus,omitempty"`
 	// MemoryCap, unless 0, is a node's memory with its page cache. Only a Cgroup holds the latter to it.
 	MemoryCap int64  `json:"memory_cap,omitempty"`
 	Cgroup    string `json:"cgroup,omitempty"`
@@ -55,6 +56,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this folder (default: a temporary one)")
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
+	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes three or more)")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
 	f.Uint32Var(&l.OrderShards, "order-shards", l.OrderShards, "shards of the table orders")
@@ -133,7 +135,8 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 		c.NodeFlags = append([]string{fmt.Sprintf("--memory=%d", c.nodeMemory())}, c.NodeFlags...)
 	}
 	c.local, err = local.Start(ctx, local.Config{
-		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, Cap: local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
+		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, OwnCPUs: !c.ShareCPUs,
+		Cap:  local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
 		Args: func(int) []string { return c.NodeFlags },
 		Died: func(err error) { c.logf("%v", err) },
 	})

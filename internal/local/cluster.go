@@ -40,6 +40,8 @@ type Config struct {
 	// TLS makes certificates in DIR/certs, and has the nodes require credentials.
 	TLS bool
 	Cap Cap
+	// OwnCPUs gives each node CPUs that no other node uses, if this is Linux and there are enough.
+	OwnCPUs bool
 	// Args and Env, unless nil, add to node i's flags and environment at each start.
 	Args func(i int) []string
 	Env  func(i int) []string
@@ -242,7 +244,7 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 	if err := c.cfg.Cap.confine(&n); err != nil {
 		return nil, fmt.Errorf("cap the memory of node %d: %w", i+1, err)
 	}
-	p, err := spawn(n, env, c.cfg.Died)
+	p, err := spawn(n, env, c.cpus(i), c.cfg.Died)
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
 	}

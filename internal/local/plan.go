@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"runtime"
@@ -10,8 +11,23 @@ import (
 	"github.com/ledgerline/ledgerline/internal/budget"
 )
 
-// maxFounders bounds --peers. The other nodes join through the founders.
-const maxFounders = 9
+const (
+	// maxFounders bounds --peers. The other nodes join through the founders.
+	maxFounders = 9
+	// minOwnCPUs are for a node's loop and two lanes. With fewer, it is better off borrowing.
+	minOwnCPUs = 3
+)
+
+// cpus returns node i's own CPUs, or nil if it may run on any. One share is left over for
+// the clients. Left to itself, Linux may queue several nodes' threads on one CPU while others idle.
+func (c *Cluster) cpus(i int) []int {
+	all := usableCPUs()
+	share := len(all) / (c.cfg.Nodes + 1)
+	if !c.cfg.OwnCPUs || share < minOwnCPUs || i >= c.cfg.Nodes {
+		return nil
+	}
+	return all[i*share:][:share]
+}
 
 // plan says where node i lives and how it is started.
 func (c *Cluster) plan(i int) Node {
@@ -27,7 +43,7 @@ func (c *Cluster) plan(i int) Node {
 	for _, port := range c.ports.first[:min(len(c.ports.first), maxFounders)] {
 		founders = append(founders, loopback(port))
 	}
-	cores := (runtime.GOMAXPROCS(0) + c.cfg.Nodes - 1) / c.cfg.Nodes
+	cores := cmp.Or(len(c.cpus(i)), (runtime.GOMAXPROCS(0)+c.cfg.Nodes-1)/c.cfg.Nodes)
 	n.Argv = []string{
 		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir,
 		"--listen", n.GRPC, "--http", n.HTTP, "--peers", strings.Join(founders, ","),

@@ -9,10 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/ledgerline/internal/bell"
 )
@@ -159,14 +157,8 @@ func (s *Store) submit(records []byte, done []func()) position {
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
-		began := time.Now()
 		if _, err := s.Sync(); err != nil {
 			return err
-		}
-		// More is waiting already, so more will come: let one sync take it all.
-		if left := time.Millisecond - time.Since(began); left > 0 && s.Backlog() > 0 {
-			rest := unix.NsecToTimespec(int64(left))
-			_ = unix.Nanosleep(&rest, nil)
 		}
 	}
 	return nil

@@ -20,6 +20,7 @@ const (
 	minProbes, maxProbes = 2, 50
 	// One goroutine hands out at most so many operations a second. It must wake a worker for each.
 	dispatcherRate = 50_000
+	maxIdle        = 512
 	// The schedule looks at its context at least this often.
 	longestSleep = 50 * time.Millisecond
 )
@@ -106,7 +107,8 @@ type dispatcher struct {
 	index, count int
 	rng          *rand.Rand
 	jobs         chan job
-	workers      int
+	// Of the workers, so many wait for a job.
+	workers, idle atomic.Int64
 	// The merchants of the latest creates, in a ring.
 	creators []int32
 	created  int
@@ -204,12 +206,24 @@ func (d *dispatcher) dispatch(j job) {
 		return
 	default:
 	}
-	if d.workers*d.count < d.MaxInFlight {
-		d.workers++
-		w := &worker{run: d.run, jobs: d.jobs, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0)), first: j}
-		d.finished.Go(w.work)
+	if int(d.workers.Load())*d.count < d.MaxInFlight {
+		d.workers.Add(1)
+		w := &worker{run: d.run, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0))}
+		d.finished.Go(func() { d.employ(w, j) })
 	} else if j.kind < report.Operations {
 		d.finish(j.kind, j.due, j.due, errNoWorker)
+	}
+}
+
+// employ lets a worker go once many are idle. The thousands that a stall leaves behind
+// would make each later collection of the generator's own garbage look like another.
+func (d *dispatcher) employ(w *worker, j job) {
+	defer d.workers.Add(-1)
+	for open := true; open; d.idle.Add(-1) {
+		w.do(j)
+		if open = d.idle.Add(1) <= maxIdle; open {
+			j, open = <-d.jobs
+		}
 	}
 }
 

@@ -36,16 +36,7 @@ var (
 
 type worker struct {
 	*run
-	rng   *rand.Rand
-	first job
-	jobs  <-chan job
-}
-
-func (w *worker) work() {
-	w.do(w.first)
-	for j := range w.jobs {
-		w.do(j)
-	}
+	rng *rand.Rand
 }
 
 func (w *worker) do(j job) {

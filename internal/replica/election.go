@@ -55,6 +55,8 @@ func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.receiveVote(w)
 		return
+	case raftpb.MsgPreVoteResp:
+		r.learnOfChange(w)
 	case raftpb.MsgTimeoutNow:
 		if r.gate != nil || r.set.stopping {
 			return
@@ -108,6 +110,28 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		r.campaignAt = max(r.campaignAt, now+r.backoff) // Give it time to win.
 	} else if preVote && r.backoff == campaignWait {
 		r.campaign() // It cannot win, and this replica can.
+	}
+}
+
+// A replica that has applied its own removal cannot campaign. If its log is the
+// longest, it also refuses those who still count it as a voter, and with the leader
+// lost nobody would ever win. So a refusal names the last change of the group, and
+// a candidate that has that entry takes it as committed.
+func (r *replica) nameLastChange(refusal *wire.RaftMessage) {
+	if term, err := r.log.Term(r.applied.Group.Index); err == nil {
+		refusal.Commit, refusal.LogTerm = r.applied.Group.Index, term
+	}
+}
+
+func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
+	if refusal.Commit <= r.raft.BasicStatus().GetCommit() {
+		return
+	}
+	r.flush() // The log must hold all that Raft does.
+	if term, err := r.log.Term(refusal.Commit); err == nil && term == refusal.LogTerm && r.leader == 0 {
+		// Raft takes a commit index only from a leader, which is then forgotten.
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &refusal.From, Term: new(r.raft.BasicStatus().GetTerm()), Commit: &refusal.Commit})
+		r.leaderLost(stagger)
 	}
 }
 

@@ -35,6 +35,9 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
 		Entries: out.entries[:len(m.Entries)],
 	}
+	if m.GetType() == raftpb.MsgPreVoteResp && m.GetReject() {
+		r.nameLastChange(&out.message)
+	}
 	if r.term == nil || r.term.prepare(&out.message) {
 		out.body.Raft, out.envelope.Body = &out.message, &out.body
 		r.send(node, &out.envelope)

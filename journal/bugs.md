@@ -28,6 +28,7 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | A leader of the catalog was frozen while pledged, and its witness was moved away. It ignored the only voter that could tell it of a later term, and its own node went on asking it for the catalog, by which alone the pledge could lapse. | A node kept an old view, 1 in 8,000. | A replica enters a later term even on an ignored voter's word. | `TestSchedules`; the model allows it |
 | A leader pledged after a reset, and its witness was lost before it could release it. The leader counted the voter that it ignored as alive, so it never stepped down, and `status` did not say whom to give up. | A shard stayed stuck, 1 in 20,000. | An ignored voter does not count as alive. | `TestSchedules` |
 | An index leader that could fetch but not log won a new lease every few seconds. | In a long outage, closes were held up again and again. | A shard whose log stands still asks for no lease. | `TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce` |
+| A leader was lost just after it had removed a follower. Only that follower knew the removal to be committed, and it had the longest log. It could not campaign, and the others needed its vote. | A shard had no leader, 1 in 110,000. | A refused pre-vote names the last change of the group as committed. | `TestSchedules`, in a long run |
 
 Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
 argued to be safe. The last seven appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
@@ -83,6 +84,7 @@ A third review read the pledges, before any long run. These were found by argume
 | The witness again. When the cut healed, it heard the node for a moment, presumably by beats that had been held back, and took the next silence for a new absence in which nobody else was lost. It vouched for an old disk, and an index shard lost 34 committed entries. No answer was wrong, since an index fetches again, but the replica that had them could never follow. | The cluster did not settle (seed 4107, `b750681`), nor after a restart. The saved logs differed below a commit index. | A return for under 0.7 s does not end an absence. This mends a heuristic, and does not shut the window. Nothing yet reports a replica whose committed log differs from its leader's. | `TestBeatsThatACutHeldBackDoNotMakeAWitnessSure` |
 | A token query that was not current ended as `unavailable`, on a very busy machine. The shard gave up only 100 ms before its caller, so its reason presumably came too late. | `TestRaces`, once. | The margin is a fifth of the timeout, up to 500 ms. | `TestRaces`, "indexing is held back" |
 | Chunks of dropped builds were still sent, and each held one of its lane's three background slots until it timed out. | After several rebuilds in a row, all builds stood at 54% for minutes on an idle cluster. | A chunk whose build has gone is not begun. | `TestNoChunkIsSentForABuildThatTheCatalogHasDropped` |
+| A lane ran one scan at a time, and held its place through each wait for an index shard that was down, and then rested. With 30 small shards to a lane, one pass took minutes. | A build was not done in 3 minutes (seed 6007, `39569ab`; three runs at `b750681` had ended so too). The cause was read from the code. | A scan's short last chunk gives up its place before it is sent. | Chaos with 300 shards |
 
 ## Found on real processes, by `test/durability`
 

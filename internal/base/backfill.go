@@ -110,6 +110,12 @@ func (l *leader) readSlice(c *chunk) {
 		return
 	}
 	c.progress.Rows += uint64(c.read)
+	if atEnd && c.read < sliceRows {
+		// What is left is mostly waiting, for every destination. If one is down,
+		// the lane's other scans should not each queue behind this one's timeout.
+		c.finish()
+		c.finish = func() {}
+	}
 	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
 		failpoint.Hit("chunk-delivered")
 		if !atEnd {

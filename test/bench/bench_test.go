@@ -63,3 +63,9 @@ func TestLoadOnceAndRunManyTimes(t *testing.T) {
 		t.Errorf("the parts offered %v a second, but merged they offered %v", sum, merged.Offered)
 	}
 }
+
+func TestLargeRestartsOneNodeAndRebuildsAnother(t *testing.T) {
+	if r := expectRight(t, bench(t, "large --audit"+small)); len(r.Runs) != 3 {
+		t.Errorf("it made %d runs", len(r.Runs))
+	}
+}

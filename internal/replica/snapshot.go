@@ -21,8 +21,8 @@ import (
 
 const (
 	maxTransfers = 2 // for each lane
-	// The pause between chunks holds a transfer to about 50 MB/s.
-	chunkPause = 4 * time.Millisecond
+	// Chunks begin at least this far apart, which holds a transfer to about 60 MB/s.
+	chunkGap = 4 * time.Millisecond
 	// The last chunk's answer waits for the filler's flush.
 	chunkTimeout = 10 * time.Second
 )
@@ -31,9 +31,10 @@ const (
 type transfer struct {
 	id, to   uint64
 	snapshot kv.Snapshot
-	next     []byte // the first key not yet read
-	chunk    *wire.SnapshotChunk
-	sequence uint64
+	next     []byte              // the first key not yet read
+	chunk    *wire.SnapshotChunk // sent, and not yet acknowledged
+	ahead    *wire.SnapshotChunk // read meanwhile
+	sequence uint64              // of the next to be read
 	sentAt   time.Duration
 	ackedAt  time.Duration
 	reading  bool
@@ -79,11 +80,9 @@ func (t *term) sendSnapshot(to uint64) {
 }
 
 func (t *term) readChunk(tr *transfer) {
-	if tr.ended {
-		return
-	}
 	chunk := &wire.SnapshotChunk{From: t.r.id, To: tr.to, Term: t.number, Transfer: tr.id, Sequence: tr.sequence, Last: true}
 	tr.reading = true
+	tr.sequence++
 	t.r.set.Lane.Offload(func() {
 		size := 0
 		tr.snapshot.Scan(tr.next, nil, false, func(key, value []byte) bool {
@@ -100,9 +99,24 @@ func (t *term) readChunk(tr *transfer) {
 			tr.snapshot.Close()
 			return
 		}
-		tr.chunk = chunk
-		t.sendChunk(tr)
+		tr.ahead = chunk
+		t.sendNext(tr)
 	})
+}
+
+// sendNext sends the chunk that was read ahead, once the last is acknowledged.
+func (t *term) sendNext(tr *transfer) {
+	if tr.ended || tr.chunk != nil || tr.ahead == nil {
+		return
+	}
+	if wait := tr.sentAt + chunkGap - t.Now(); wait > 0 {
+		t.After(wait, func() { t.sendNext(tr) })
+		return
+	}
+	tr.chunk, tr.ahead = tr.ahead, nil
+	if t.sendChunk(tr); !tr.chunk.Last {
+		t.readChunk(tr)
+	}
 }
 
 func (t *term) sendChunk(tr *transfer) {
@@ -117,7 +131,7 @@ func (t *term) chunkAcked(ack *wire.SnapshotAck) {
 		return
 	}
 	switch tr := t.transfers[at]; {
-	case tr.chunk == nil || ack.Sequence != tr.sequence:
+	case tr.chunk == nil || ack.Sequence != tr.chunk.Sequence:
 	case ack.Refused:
 		t.finishTransfer(tr, raft.SnapshotFailure)
 	case tr.chunk.Last:
@@ -125,8 +139,7 @@ func (t *term) chunkAcked(ack *wire.SnapshotAck) {
 		t.finishTransfer(tr, raft.SnapshotFinish)
 	default:
 		tr.chunk, tr.ackedAt = nil, t.Now()
-		tr.sequence++
-		t.After(chunkPause, func() { t.readChunk(tr) })
+		t.sendNext(tr)
 	}
 }
 

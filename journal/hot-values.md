@@ -14,6 +14,9 @@ Every order is created with `status=open`, so one index shard takes them all. `l
 | `open`, spreading on | 0.3%, 0.4% | 1.1, 1.0 s | 0.59, 0.58 s | 3.5, 3.5 | 1.76, 1.75 | 9.5, 10.0 ms |
 | A giant merchant | 0.04%, 0.06% | 1.2, 1.5 s | 0.42, 0.43 s | 1.9, 2.0 | 1.73, **2.01** | 8.1, 5.7 ms |
 
+On 32 cores, with 9 nodes and all 300 shards, at 60,000 a second for 30 s (one run, eaa6a69): spread after 1.1 s, visible within 0.5 s, and the busiest shard at 1.22 times the mean.
+The page's p99 was **26.9 ms, a miss**, where `list` had 9.3 over the whole run: a page waits for the slowest of 32 buckets.
+
 An earlier run of 10 s had left the busiest shard at 6.1 times the mean. That was not settled: closes of the rows from before the spread go to the first bucket until there are none left.
 Moving those rows would not help, as the first bucket must delete each of them either way. A value with a long queue therefore stays lopsided for long, and should be declared beforehand.
 

@@ -1,6 +1,6 @@
 # Overload
 
-The figures are from virtual machines with 8 slow cores, which ran 4 nodes, 36 base shards and the generator. Their capacity was about 16,000 operations a second, and varied with their neighbours.
+Most figures are from virtual machines with 8 slow cores, which ran 4 nodes, 36 base shards and the generator. Their capacity was about 16,000 operations a second, and varied with their neighbours.
 Capacity is where the limits on p99 end. Batches go on growing beyond it, so twice the capacity can often be served in full, but slowly.
 
 ## The problem
@@ -30,9 +30,20 @@ more than 64 open requests, and then shed a share that rose with the delay and f
 None of these runs had an election. **The price is throughput:** the old rule served more writes, and made everybody wait for them. Two earlier runs of the old rule at twice the capacity were better than these,
 with refusals at 19 and 11 ms and lookups at 45 and 49; one at four times never recovered. An earlier form of the allowance once took 6 s to hold the limits again. After four times the capacity there is a second slow moment, one or two seconds after the fall, whose cause we did not find.
 
+## On 32 cores, half of it was the generator
+
+`ledgerline bench overload --capacity 90000`, so 180,000 a second, for 12 to 20 s. One run each, on 9 nodes, and none had an election.
+
+| | Served, of capacity | Lookups served | Refusal p50, p99, ms | Limits hold again after |
+|---|--:|--:|--:|--:|
+| At first | 148% | 95% | 239, 1,466 | 14 s |
+| The generator keeps its schedule on four goroutines, not one (two runs) | 164, 160% | 99.4, 99.2% | 2, 165; 3, 169 | never; 13 s |
+| It lets idle workers go. With 30,000 of them its collections took 50 to 335 ms, and now 7 to 21. | 152% | 97.3% | 1.3, 27 | 1 s |
+| Lookups are shed only beyond 32 ms, not 8 | 168% | 100%, p99 24 ms | 0.8, 15 | 1 s |
+
 ## What we got wrong on the way
 
-- **Lookups were refused beside writes,** up to 2% of them. The allowance had sunk to the number of lookups, and then a few more came. Now they go only after four ticks at the full delay with no write taken.
+- **Lookups were refused beside writes,** up to 2% of them. The allowance had sunk to the number of lookups, and then a few more came. Now they go only after four ticks at 32 ms with no write taken.
 - **The controller ran on the lane that it was to save.** Under a flood a turn took 700 ms, so it acted once in fourteen ticks, and the flood outlasted it. A tick now counts for some that were missed, and the queue is bounded between ticks.
 - **A bulk load fell from over 110,000 rows a second to 30,000.** Its 2,048 writers wait 12 ms behind each other, and those refused came back out of order, which costs more. A lane without lookups now allows 32 ms, and 10 million rows went into one shard at a steady 90,000 a second, on another machine.
 - **Hanging up on a slow reader was a livelock.** It asked for all its pages again at once, and was cut off again: 740 answers a second out of 60,000. It now gets `overloaded` instead of a page.

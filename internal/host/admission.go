@@ -49,7 +49,7 @@ type admission struct {
 	shedAfter time.Duration
 	// overdue counts the ticks in a row that were behind, each by its share of shedAfter.
 	overdue float64
-	// helpless counts those at the full delay although no write was taken.
+	// helpless counts those beyond the leeway although no write was taken.
 	helpless  float64
 	allowance float64 // infinite while the lane keeps up
 	tickedAt  time.Duration
@@ -96,14 +96,14 @@ func (a *admission) tick(now, delay time.Duration) {
 	if a.overdue += ticks * min(float64(delay)/float64(a.shedAfter), 1); delay < target {
 		a.overdue = 0
 	}
-	if a.helpless += ticks; delay < a.shedAfter || a.writes.offered >= 1 && a.writes.refused.Load() < whole {
+	if a.helpless += ticks; delay < a.shedAfter*leeway || a.writes.offered >= 1 && a.writes.refused.Load() < whole {
 		a.helpless = 0
 	}
 
 	shedsLookups := a.lookups.refused.Load() > 0
 	switch {
 	case math.IsInf(a.allowance, 1) && a.overdue < patienceTicks:
-	case delay < target, delay < a.shedAfter && shedsLookups:
+	case delay < target, delay < a.shedAfter*leeway && shedsLookups:
 		if a.allowance += a.allowance*growth + 1; a.allowance >= ample*offered {
 			a.allowance = math.Inf(1)
 		}

@@ -8,13 +8,15 @@ machines, and each file says how far to trust its own.
 - [marks-or-checks](marks-or-checks.md): mark a row when it leaves, and keep the ends of values in memory.
 - [hot-values](hot-values.md): spreading, sharing a page, and relays instead of reads from followers.
 - [overload](overload.md): an allowance for each lane, back-pressure, and long outages.
-- [first-backfill](first-backfill.md): the first pacing of a backfill.
+- [backfill](backfill.md): the index shards pace a build, and its chunks must not come in bursts.
 - [verifying-an-index](verifying-an-index.md): a difference is drift only if its record stood still.
 
 **The store**
 - [engine](engine.md): etcd's Raft under our own host, and Pebble.
 - [raft-log](raft-log.md): one log of our own for all of a node's replicas.
 - [storage-layout](storage-layout.md): a key space for each replica, and no second write-ahead log.
+- [larger-than-memory](larger-than-memory.md): reads off the lane, keeping to `--memory`, and rebuilding a large replica.
+- [churn](churn.md): nothing grows in a long run, and storage is not the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.
 - [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in.
 - [founding](founding.md): a cluster is founded once.

@@ -1,0 +1,63 @@
+# Pacing a backfill
+
+**The problem.** A build should be quick on an idle cluster, and at most double the lookups' p99 on a busy one. At first each lane paced its own scans by whether it had
+clients. On 300 machines no lane had enough to count, and 270 scans together pushed the p99 of `list` to 2.5 s (`scale.md`).
+
+Unless said otherwise, figures are single runs of `ledgerline bench backfill` with 3 nodes on an 8-core virtual machine, from 270 shards into 32. The raw output is in
+[bench/results/large](../bench/results/large/backfill.txt). **The machines were noisy:** with the scans all but stopped, two runs gave p99 ratios of 1.0 and 1.95.
+
+## The first design, with 9 nodes
+
+| | Idle, rows a second | Under 20,000 ops/s | Lookup p99, before → during |
+|---|--:|--:|--:|
+| Read the entry and its tombstone before each write; rest 8 times a chunk's duration (22 busy cores, 1.5 million rows) | 206,000 | 51,000 | 4.4 → 39 ms |
+| Read only if something newer can be there; rest 16 times (32 cores, 1 million rows) | 338,000 | 38,000 | 9.4 → 16 ms |
+
+The two rows are from different machines, and changed two things at once. A chunk says at which LSN it was read, and an index shard knows the highest version that it has from each source. If that is no higher, there is
+nothing to compare with, which is mostly so.
+
+## The receivers pace the sources
+
+An index leader counts the time in which any chunk is on its way through its log, and answers each chunk with a wait, such that this stays a fixed share of all time.
+We chose time, and not rows a second, since it also grows when a follower or the network is slow. We did not hold the replies back instead, since the router would send the chunks again.
+All sources start together, so a scan's first chunk has 128 rows, and each is four times the last.
+
+| Idle, 8 million rows | Rows a second |
+|---|--:|
+| Before, straight after the load | 300,000 |
+| No pacing, chunks of 2,048 rows | 428,000 |
+| No pacing, chunks of 8,192 | 541,000 |
+| A share of 25% (7077f27) | 189,000 and 205,000 |
+| 25% while any source's log grows, and otherwise 100% | 483,000 |
+| **The same, and otherwise 75%**, since a table may be read without being written | 406,000 |
+
+On 100 one-core machines at 8,000 operations a second, the p99 of `list` then stayed at about 20 ms. But 228,000 rows took 34 s: a chunk costs a round whatever its size, and so small a table has no full ones.
+
+## Full chunks were bursts
+
+Short runs showed a ratio of 1.2, but had ended before the chunks were full. With 14 million rows it was 3.0. A chunk's 32 parts arrived together, and each node applied all 8,192 entries in a turn or two.
+
+| 5 million rows, 8,000 operations a second | p99 before | Typical second, once chunks are full | Idle, rows a second |
+|---|--:|--:|--:|
+| All parts at once | 10.5 ms | 23 to 36 ms | |
+| And an entry is looked up only if its own key changed after the chunk was read (ef20942) | disturbed | 18 to 25 ms | 374,000 to 404,000 |
+| And about one part at a time (b037954) | 7.7 ms | 11 to 15 ms | 250,000 to 334,000 |
+
+On a second machine the last row had 18 to 22 ms against 9.2. Parts of 128 entries and slices of 32 rows were not clearly better there, and slower. So parts wait for each other only while the source is
+being written to. A source that is being scanned is also refreshed a third as often, since nobody asks for its lag.
+
+| As it stands (0d1005b) | |
+|---|--:|
+| Idle, 8 million rows | 255,000 to 332,000 rows a second, in four runs |
+| Under 8,000 a second | 11,000 to 20,000 rows a second |
+| The lookups' p99, during against before | 1.2, 1.6, 1.6, 1.7, 1.7, 2.0 and 2.2 times |
+| A match in another index is visible within | 54 ms |
+
+Under load a lane runs one chunk at a time, which is at most 4,000 rows a second. That is four times what Quillmart needs of a shard, and slow where 45 shards share a lane.
+
+## What else a build promises
+
+- **Each row is sent once, a crash costs a source one chunk, and a paused build stands still.** Stories hold those. On real processes we killed the catalog's leader, which led a third of everything else too:
+  the count of scanned rows rose in every second, and the audit found nothing.
+- **The change log** stayed under 18 MB through 90 s of a build under load. Long runs without one kept 13 to 15.
+- **Memory** did not grow in those 90 s. But a scan reads through the engine's cache and fills it, so an idle build of 14 million rows took the three nodes from 4.3 to 12.3 GB, of the 16 that they were given.

@@ -85,6 +85,7 @@ A third review read the pledges, before any long run. These were found by argume
 | A token query that was not current ended as `unavailable`, on a very busy machine. The shard gave up only 100 ms before its caller, so its reason presumably came too late. | `TestRaces`, once. | The margin is a fifth of the timeout, up to 500 ms. | `TestRaces`, "indexing is held back" |
 | Chunks of dropped builds were still sent, and each held one of its lane's three background slots until it timed out. | After several rebuilds in a row, all builds stood at 54% for minutes on an idle cluster. | A chunk whose build has gone is not begun. | `TestNoChunkIsSentForABuildThatTheCatalogHasDropped` |
 | A lane ran one scan at a time, and held its place through each wait for an index shard that was down, and then rested. With 30 small shards to a lane, one pass took minutes. | A build was not done in 3 minutes (seed 6007, `39569ab`; three runs at `b750681` had ended so too). The cause was read from the code. | A scan's short last chunk gives up its place before it is sent. | Chaos with 300 shards |
+| A base leader fell between delivering the end of its scan and logging it. The index became ready, so the scan was never taken up again, and that shard refused `index verify` and repairs for good. Queries were right. | The audit got `index_not_ready`, on 150 and on 900 processes, where a starved machine changes leaders often. | A ready build counts as scanned. | `TestAnIndexCanBeRepairedThoughASourceNeverLoggedTheEndOfItsScan` |
 
 ## Found on real processes, by `test/durability`
 

@@ -67,8 +67,9 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 }
 
 // readyBuild needs only this shard's scan to be done. The index shards know if the others are.
+// A leader may have fallen between delivering the scan's end and logging it, and a ready build is not scanned again.
 func (l *leader) readyBuild(id uint32) (*build, *api.Error) {
-	if b := l.build(id); b != nil && b.scan.Done {
+	if b := l.build(id); b != nil && (b.scan.Done || b.State == api.Index_READY) {
 		return b, nil
 	}
 	return nil, api.Errorf(api.Error_INDEX_NOT_READY, "the index is being built, or has been dropped")

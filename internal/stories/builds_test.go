@@ -311,3 +311,20 @@ func TestNoChunkIsSentForABuildThatTheCatalogHasDropped(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.expect(chunks.Count() == 1, "%d chunks were sent", chunks.Count())
 }
+
+func TestAnIndexCanBeRepairedThoughASourceNeverLoggedTheEndOfItsScan(t *testing.T) {
+	s := begin(t)
+	s.open("ann", 1).succeeds()
+	chunks := s.Hold(sent(chunk))
+	orders := s.startBuild(openOrders())
+	chunks.Await()
+	progress := s.Hold(commits(s.home("ann")))
+	chunks.Release()
+	s.RunUntil(orders.covered)
+	orders.becomes(api.Index_READY)
+	s.Hold(sent(chunk))
+	s.home("ann").FailOver()
+	progress.Release()
+	s.Run(5 * time.Second)
+	orders.repair("ann", 1).succeeds()
+}

@@ -56,7 +56,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this folder (default: a temporary one)")
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
-	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes three or more)")
+	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes two or more)")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
 	f.Uint32Var(&l.OrderShards, "order-shards", l.OrderShards, "shards of the table orders")

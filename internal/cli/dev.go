@@ -12,6 +12,7 @@ import (
 
 func devCommand() *cobra.Command {
 	var cfg local.Config
+	var shareCPUs bool
 	cmd := &cobra.Command{
 		Use:   "dev [-- NODE FLAGS]",
 		Short: "Run a cluster of node processes on this machine",
@@ -22,6 +23,7 @@ outlives this command. Run again on the same folder, it resumes, on the same por
   ledgerline dev --nodes 9 --zones 3 --dir /tmp/nine -- --away-after 30s`,
 		RunE: func(cmd *cobra.Command, nodeFlags []string) error {
 			out := cmd.OutOrStdout()
+			cfg.OwnCPUs = !shareCPUs
 			cfg.Args = func(int) []string { return nodeFlags }
 			cfg.Died = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), err) }
 			began := time.Now()
@@ -45,5 +47,6 @@ outlives this command. Run again on the same folder, it resumes, on the same por
 	flags.IntVar(&cfg.Port, "port", 7100, "the first port; each node takes two, gRPC then HTTP (0 picks free ones)")
 	flags.IntVar(&cfg.Zones, "zones", 0, "how many zones to deal the nodes into")
 	flags.BoolVar(&cfg.TLS, "tls", false, "use TLS and require credentials, with certificates in DIR/certs")
+	flags.BoolVar(&shareCPUs, "share-cpus", false, "let the nodes run on any CPU (default: each has its own, if that makes two or more)")
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/ledgerline/ledgerline/internal/affinity"
 	"github.com/ledgerline/ledgerline/internal/bell"
 	"github.com/ledgerline/ledgerline/internal/budget"
 	"github.com/ledgerline/ledgerline/internal/node"
@@ -23,6 +24,7 @@ func nodeCommand() *cobra.Command {
 		cfg      = node.Config{MemoryBytes: budget.DefaultMemory()}
 		file     string
 		cores    int
+		cpus     []int
 		logLevel slog.Level
 		logJSON  bool
 	)
@@ -48,6 +50,12 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "folder", cfg.Dir, "error", err)
 				os.Exit(1)
 			}
+			if len(cpus) > 0 {
+				if err := affinity.Keep(cpus); err != nil {
+					return fmt.Errorf("--cpus %v: %w", cpus, err)
+				}
+				cores = min(cores, len(cpus))
+			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
 			tuneRuntime(cmd.Context(), cores, cfg)
 			return node.Run(cmd.Context(), cfg)
@@ -69,6 +77,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --certs")
 	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
 	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
+	f.IntSliceVar(&cpus, "cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2; give nodes that share a machine different ones")
 	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for every two cores)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")

@@ -244,7 +244,7 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 	if err := c.cfg.Cap.confine(&n); err != nil {
 		return nil, fmt.Errorf("cap the memory of node %d: %w", i+1, err)
 	}
-	p, err := spawn(n, env, c.cpus(i), c.cfg.Died)
+	p, err := spawn(n, env, c.cfg.Died)
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
 	}

@@ -8,20 +8,20 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ledgerline/ledgerline/internal/affinity"
 	"github.com/ledgerline/ledgerline/internal/budget"
 )
 
 const (
 	// maxFounders bounds --peers. The other nodes join through the founders.
 	maxFounders = 9
-	// minOwnCPUs are for a node's loop and two lanes. With fewer, it is better off borrowing.
-	minOwnCPUs = 3
+	// minOwnCPUs lets a node's loop run beside its other threads.
+	minOwnCPUs = 2
 )
 
-// cpus returns node i's own CPUs, or nil if it may run on any. One share is left over for
-// the clients. Left to itself, Linux may queue several nodes' threads on one CPU while others idle.
+// cpus returns node i's own CPUs, or nil if it may run on any. One share is left over for the clients.
 func (c *Cluster) cpus(i int) []int {
-	all := usableCPUs()
+	all := affinity.Usable()
 	share := len(all) / (c.cfg.Nodes + 1)
 	if !c.cfg.OwnCPUs || share < minOwnCPUs || i >= c.cfg.Nodes {
 		return nil
@@ -43,12 +43,16 @@ func (c *Cluster) plan(i int) Node {
 	for _, port := range c.ports.first[:min(len(c.ports.first), maxFounders)] {
 		founders = append(founders, loopback(port))
 	}
-	cores := cmp.Or(len(c.cpus(i)), (runtime.GOMAXPROCS(0)+c.cfg.Nodes-1)/c.cfg.Nodes)
+	cpus := c.cpus(i)
+	cores := cmp.Or(len(cpus), (runtime.GOMAXPROCS(0)+c.cfg.Nodes-1)/c.cfg.Nodes)
 	n.Argv = []string{
 		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir,
 		"--listen", n.GRPC, "--http", n.HTTP, "--peers", strings.Join(founders, ","),
 		"--cores", strconv.Itoa(cores),
 		"--memory", fmt.Sprintf("%dMiB", max(budget.DefaultMemory()/int64(c.cfg.Nodes), budget.MinMemory)>>20),
+	}
+	if len(cpus) > 0 {
+		n.Argv = append(n.Argv, "--cpus", strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ","))
 	}
 	if c.cfg.Zones > 0 {
 		n.Argv = append(n.Argv, "--zone", fmt.Sprintf("z%d", i%c.cfg.Zones+1))

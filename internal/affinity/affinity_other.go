@@ -1,0 +1,11 @@
+//go:build !linux
+
+package affinity
+
+import "errors"
+
+// Usable returns nothing here.
+func Usable() []int { return nil }
+
+// Keep always fails here.
+func Keep([]int) error { return errors.ErrUnsupported }

@@ -8,7 +8,7 @@ const (
 	// With clients, one job runs at a time, and then the lane rests this many
 	// times as long as the job took. A job's time includes its waits for other
 	// nodes, so the pace falls when any of them is busy.
-	restFactor = 16
+	restFactor = 24
 	maxRest    = 2 * time.Second
 	// A lane has clients if it served this many requests in the last window.
 	busyRequests = 20

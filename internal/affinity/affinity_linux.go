@@ -26,6 +26,9 @@ func Usable() (cpus []int) {
 func Keep(cpus []int) error {
 	var set unix.CPUSet
 	for _, cpu := range cpus {
+		if cpu < 0 {
+			return errors.New("CPUs are numbered from 0")
+		}
 		set.Set(cpu)
 	}
 	// A new thread inherits its maker's CPUs, so look again until there is none that we have missed.

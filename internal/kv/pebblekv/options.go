@@ -48,8 +48,6 @@ func (e *Engine) options() *pebble.Options {
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.must(info.Details) },
-			// Each compaction has a goroutine of its own, which is the one to call this.
-			CompactionBegin: func(pebble.CompactionInfo) { stepBack() },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.stalls.Add(1)
 				e.cfg.Log.Warn("the disk cannot keep up with writes", "reason", info.Reason)

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package pebblekv
-
-func stepBack() {}

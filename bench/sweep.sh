@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 system=${1:-}
-go build -o bin/ledgerline ./cmd/ledgerline
+CGO_ENABLED=0 go build -o bin/ledgerline ./cmd/ledgerline
 go build -C bench/peers -mod=mod -o ../../bin/peers . # its versions follow the main module's
 
 case $system in

@@ -96,7 +96,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 	if !reply.More && !reply.Trimmed {
 		f.subscriber, f.pushed = req.From, 0
 		reply.Current = confirmed
-		reply.Lease = confirmed && fetch.WantsLease && l.grant(b, f, now)
+		reply.Lease = confirmed && fetch.WantsLease && l.grant(b, f, fetch.Term, now)
 	}
 	req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: reply}})
 }

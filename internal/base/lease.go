@@ -30,8 +30,39 @@ type lease struct {
 	// Marks are placed until then. It covers every grant, also an earlier leader's.
 	markUntil     time.Duration
 	distrustUntil time.Duration
-	// The attempts under way that remove an entry there without a mark.
-	unmarked int
+	// A mark lives in the memory of the index shard's leader. This is the latest term heard of there.
+	term uint64
+	// The entries there that attempts under way remove: those marked in that term, and the rest.
+	marked, unmarked int
+}
+
+// cover is how one entry's removal was made known: by a mark in some term, or in term 0 not at all.
+type cover struct {
+	*lease
+	term uint64
+}
+
+// hearOf notes a term of the index shard, and reports whether it is the latest.
+func (s *lease) hearOf(term uint64) bool {
+	if term > s.term {
+		s.term, s.marked, s.unmarked = term, 0, s.unmarked+s.marked
+	}
+	return term == s.term
+}
+
+// count adds to the attempts under way.
+func (c cover) count(n int) {
+	if c.term != 0 && c.term == c.lease.term {
+		c.marked += n
+	} else {
+		c.unmarked += n
+	}
+}
+
+func (w *write) cover(f *feed, term uint64) {
+	c := cover{&f.lease, term}
+	c.count(1)
+	w.covers = append(w.covers, c)
 }
 
 // marked reports whether a build's shards may hold leases. None is granted
@@ -42,9 +73,9 @@ func (b *build) marked() bool {
 
 // grant reports whether a confirmed fetch gets a lease. Asking turns marking on
 // either way, so that the unmarked attempts drain and the next fetch gets one.
-func (l *leader) grant(b *build, f *feed, now time.Duration) bool {
+func (l *leader) grant(b *build, f *feed, term uint64, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
-	if !b.marked() || listed.GetState() != api.Index_READY || l.defining || now < f.distrustUntil {
+	if !b.marked() || listed.GetState() != api.Index_READY || l.defining || now < f.distrustUntil || !f.hearOf(term) {
 		return false
 	}
 	f.markUntil = now + leaseWait
@@ -70,8 +101,7 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 // mark calls done once an entry is marked, or need not be, or the caller has gone.
 func (l *leader) mark(w *write, leave *wire.Effect, f *feed, done func()) {
 	if l.term.Now() >= f.markUntil || w.req.Answered() {
-		f.unmarked++
-		w.unmarked = append(w.unmarked, f)
+		w.cover(f, 0)
 		done()
 		return
 	}
@@ -79,11 +109,14 @@ func (l *leader) mark(w *write, leave *wire.Effect, f *feed, done func()) {
 	l.term.Call(leave.Shard, intentFor(leave, w), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			f.distrustUntil = l.term.Now() + distrustTime
+		}
+		if reply.Error != nil || !f.hearOf(reply.GetMarkedInTerm()) {
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
 			return
 		}
 		failpoint.Hit("mark-placed")
 		f.distrustUntil = 0
+		w.cover(f, f.term)
 		done()
 	})
 }

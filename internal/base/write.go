@@ -34,9 +34,9 @@ type write struct {
 	claims []*wire.Effect
 	// The effects for which an intent may have been placed.
 	intended []*wire.Effect
-	// The effects that need a leave mark, and the index shards that got none.
-	leaves   []leaving
-	unmarked []*feed
+	// The effects that need a leave mark, and how each was dealt with.
+	leaves []leaving
+	covers []cover
 }
 
 type leaving struct {
@@ -97,7 +97,7 @@ func (l *leader) begin(w *write) bool {
 		return false
 	}
 	w.commit = &wire.Commit{Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version}
-	w.claims, w.leaves, w.intended, w.unmarked = nil, nil, nil, nil
+	w.claims, w.leaves, w.intended, w.covers = nil, nil, nil, nil
 	refusal := l.evaluate(w)
 	if refusal != nil && !w.mustLog() {
 		l.term.Confirm(func() { w.req.Fail(refusal) })
@@ -243,8 +243,8 @@ func (l *leader) decide(w *write) {
 func (l *leader) decided(w *write, result any) {
 	c, tookEffect := result.(*wire.Commit)
 	l.remember(c)
-	for _, f := range w.unmarked {
-		f.unmarked--
+	for _, cover := range w.covers {
+		cover.count(-1)
 	}
 	if len(w.intended) > 0 {
 		failpoint.Hit("commit-applied")

@@ -70,7 +70,7 @@ func (x *indexer) oldest() *currency {
 }
 
 // wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
-// Nor does a shard whose log stands still want one: it could log no mark, and would hold writes up anew.
+// Nor does a shard whose log stands still want one: it has likely lost its majority, could confirm no mark, and would hold writes up anew.
 func (x *indexer) wantsLease(s *source) bool {
 	moving := min(max(s.current.at, x.startedAt), x.movedAt)
 	return !x.unique() && !x.index.Definition.CheckOnRead && x.term.Now()-moving < wire.LeaseTime
@@ -82,7 +82,7 @@ func (x *indexer) trust() func(entry) bool {
 	now := x.now()
 	all := x.oldest().leased(now)
 	return func(e entry) bool {
-		return x.intents.in(e.key) == nil && (all || x.feeds[x.sourceOf(e.recordKey())].leased(now))
+		return x.marks.in(e.key) == nil && (all || x.feeds[x.sourceOf(e.recordKey())].leased(now))
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 type indexer struct {
 	*leader
 	feeds []*source
+	marks intents
 	intake
 	startedAt, announcedAt, saveAt time.Duration
 	// all is oldest's answer, unless something has been proved since.
@@ -60,7 +61,7 @@ type source struct {
 }
 
 func newIndexer(l *leader) *indexer {
-	x := &indexer{leader: l, startedAt: l.term.Now(), all: unproved}
+	x := &indexer{leader: l, startedAt: l.term.Now(), all: unproved, marks: newIntents(len(l.table.Ranges), false)}
 	for i, r := range l.table.Ranges {
 		at := l.state.Checkpoints[i]
 		x.feeds = append(x.feeds, &source{position: i, shard: r.Shard, proposed: at, received: at, reached: at, currency: unproved})
@@ -153,6 +154,7 @@ func (x *indexer) fetch(s *source) {
 func (x *indexer) call(s *source, fetch *wire.Fetch, returned func()) {
 	fetch.Build, fetch.Checkpoint, fetch.Received, fetch.InStep = x.index.Build, x.state.Checkpoints[s.position], s.received, s.inStep
 	fetch.WantsLease, fetch.BacklogMs, fetch.Spreads = x.wantsLease(s), uint32(x.backlog.Milliseconds()), x.state.Spreads
+	fetch.Term = x.term.Number()
 	sent := &stamp{sent: x.now()}
 	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		returned()

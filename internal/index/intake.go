@@ -60,6 +60,7 @@ func (in *intake) hasRoom() bool {
 
 func (x *indexer) enqueue(s *source, feed *wire.Feed, proof *stamp, logged bool) {
 	if !logged && s.queued == 0 {
+		x.endMarks(s, feed)
 		x.reach(s, feed.Through, proof)
 		return
 	}

@@ -7,9 +7,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// intents are a shard's claims, or its leave marks. An intent is never dropped
+// intents are a shard's claims, or its leader's leave marks. An intent is never dropped
 // for its age: only its source's log can say that its attempt is decided. They
-// live for milliseconds, so they are kept in memory, and saved with the State.
+// live for milliseconds, so they are kept in memory. Claims are saved with the State.
 type intents struct {
 	unique bool
 	// A claim's slot is its value, since a value has at most one. A mark's is its entry's key.
@@ -92,7 +92,7 @@ func (m *machine) applyIntent(source int, intent *wire.Intent) verdict {
 	if intent.Attempt.Before(m.floor(source)) {
 		return stale
 	}
-	if m.unique() && len(m.rivals(intent)) > 0 {
+	if len(m.rivals(intent)) > 0 {
 		return blocked
 	}
 	m.intents.place(source, intent)

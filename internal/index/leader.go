@@ -102,14 +102,15 @@ func (l *leader) serveSource(req *shard.Request, source int) {
 func (l *leader) intend(req *shard.Request, source int, intent *wire.Intent) {
 	switch {
 	case req.Answered():
-	case l.intents.count() >= maxIntents:
+	case l.intentCount() >= maxIntents:
 		req.Fail(shard.Overloaded(l.term.Rand(), "index %q has too many writes under way", l.index.Name))
-	case l.unique() && l.refusesClaims():
+	case !l.unique():
+		l.mark(req, source, intent)
+	case l.refusesClaims():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", l.index.Name))
-	case l.unique() && len(l.rivals(intent)) > 0:
+	case len(l.rivals(intent)) > 0:
 		l.contest(req, source, intent)
 	default:
-		l.indexer.logTaken() // They ride along for nothing.
 		l.propose(&wire.IndexCommand{Source: uint32(source), Intent: intent, Vacant: l.vacant(intent)}, func(result any) {
 			switch result.(verdict) {
 			case placed:
@@ -123,6 +124,8 @@ func (l *leader) intend(req *shard.Request, source int, intent *wire.Intent) {
 		})
 	}
 }
+
+func (l *leader) intentCount() int { return l.intents.count() + l.indexer.marks.count() }
 
 func (l *leader) Tick() {
 	if l.table == nil {
@@ -152,7 +155,7 @@ func (l *leader) Report(r *wire.Report) {
 	s := l.state
 	r.Index = &wire.IndexReport{
 		Covered: s.Validated && !s.Lost, Duplicates: l.validation.duplicates, Lost: s.Lost, Retired: s.Retired,
-		LagMs: l.indexer.lag().milliseconds(), Spreads: s.Spreads, Intents: uint64(l.intents.count()), Changes: s.Changes,
+		LagMs: l.indexer.lag().milliseconds(), Spreads: s.Spreads, Intents: uint64(l.intentCount()), Changes: s.Changes,
 	}
 }
 

@@ -15,6 +15,7 @@
 //	race.go      which of a chunk's entries a change may have overtaken
 //	shown.go     showing changes to queries before they are logged
 //	currency.go  lag and leases
+//	marks.go     leave marks
 //	unique.go    claims, and lookups by a unique value
 //	validate.go  the last step of a unique build
 //	page.go      one bucket's rows

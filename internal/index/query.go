@@ -106,7 +106,7 @@ func (l *leader) answer(req *shard.Request, q *api.QueryRequest, p plan) {
 //
 // So a page is read, and its rows are checked, while the round is under way.
 // That is sound because a mark or a spread counts for its writer only once this
-// leader has applied it. If the round succeeds, no other leader had applied any
+// leader has confirmed or applied it. If the round succeeds, no later leader had done so
 // when the query came, so the state that was read lacked none.
 func (l *leader) onceConfirmed(req *shard.Request) func(*wire.Reply) {
 	var held *wire.Reply

@@ -20,6 +20,7 @@ func (x *indexer) show(p *piece) {
 	for _, e := range p.feed.Effects {
 		x.heads.apply(e)
 	}
+	x.endMarks(p.source, p.feed)
 	x.noteArrivals(p.source.shard, p.feed.Effects)
 	p.source.queued--
 	x.reach(p.source, p.feed.Through, p.proof)

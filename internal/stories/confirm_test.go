@@ -52,9 +52,11 @@ func TestAHeldPageIsNotChangedByWhatHappensMeanwhile(t *testing.T) {
 	orders.list().shows("ann", "bob") // The value is now kept in memory.
 	slow := s.Hold(confirmations(orders.shard()))
 	page := orders.list()
+	round := slow.Steal() // Only the page's: a mark needs a round of its own.
 	s.closeOrder("ann").succeedsAtOnce()
 	s.openMany(20)
-	slow.Release()
+	page.waits(0)
+	takeAll(round)
 	page.shows("ann", "bob")
 }
 

@@ -753,6 +753,7 @@ type Reply struct {
 	//	*Reply_Sample
 	//	*Reply_Catalog
 	//	*Reply_Expect
+	//	*Reply_MarkedInTerm
 	//	*Reply_Inspect
 	//	*Reply_Chunk
 	Result        isReply_Result `protobuf_oneof:"result"`
@@ -901,6 +902,15 @@ func (x *Reply) GetExpect() *ExpectReply {
 	return nil
 }
 
+func (x *Reply) GetMarkedInTerm() uint64 {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_MarkedInTerm); ok {
+			return x.MarkedInTerm
+		}
+	}
+	return 0
+}
+
 func (x *Reply) GetInspect() *InspectReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Inspect); ok {
@@ -963,6 +973,11 @@ type Reply_Expect struct {
 	Expect *ExpectReply `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
 }
 
+type Reply_MarkedInTerm struct {
+	// To a leave mark: the term of the index shard's leader that holds it.
+	MarkedInTerm uint64 `protobuf:"varint,9,opt,name=marked_in_term,json=markedInTerm,proto3,oneof"`
+}
+
 type Reply_Inspect struct {
 	Inspect *InspectReply `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
 }
@@ -990,6 +1005,8 @@ func (*Reply_Sample) isReply_Result() {}
 func (*Reply_Catalog) isReply_Result() {}
 
 func (*Reply_Expect) isReply_Result() {}
+
+func (*Reply_MarkedInTerm) isReply_Result() {}
 
 func (*Reply_Inspect) isReply_Result() {}
 
@@ -1051,7 +1068,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xce\x05\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xf6\x05\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -1064,7 +1081,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
-	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x129\n" +
+	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x12&\n" +
+	"\x0emarked_in_term\x18\t \x01(\x04H\x00R\fmarkedInTerm\x129\n" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x123\n" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
@@ -1227,6 +1245,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Sample)(nil),
 		(*Reply_Catalog)(nil),
 		(*Reply_Expect)(nil),
+		(*Reply_MarkedInTerm)(nil),
 		(*Reply_Inspect)(nil),
 		(*Reply_Chunk)(nil),
 	}

@@ -534,6 +534,15 @@ func (m *Reply_Expect) CloneVT() isReply_Result {
 	return r
 }
 
+func (m *Reply_MarkedInTerm) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_MarkedInTerm)(nil)
+	}
+	r := new(Reply_MarkedInTerm)
+	r.MarkedInTerm = m.MarkedInTerm
+	return r
+}
+
 func (m *Reply_Inspect) CloneVT() isReply_Result {
 	if m == nil {
 		return (*Reply_Inspect)(nil)
@@ -1587,6 +1596,23 @@ func (this *Reply_Feed) EqualVT(thatIface isReply_Result) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Reply_MarkedInTerm) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_MarkedInTerm)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.MarkedInTerm != that.MarkedInTerm {
+		return false
 	}
 	return true
 }
@@ -2818,6 +2844,18 @@ func (m *Reply_Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Reply_MarkedInTerm) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_MarkedInTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkedInTerm))
+	i--
+	dAtA[i] = 0x48
+	return len(dAtA) - i, nil
+}
 func (m *Reply_Bucket) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3511,6 +3549,15 @@ func (m *Reply_Feed) SizeVT() (n int) {
 		l = m.Feed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Reply_MarkedInTerm) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkedInTerm))
 	return n
 }
 func (m *Reply_Bucket) SizeVT() (n int) {
@@ -5681,6 +5728,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.Result = &Reply_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedInTerm", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Result = &Reply_MarkedInTerm{MarkedInTerm: v}
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bucket", wireType)
@@ -8045,6 +8112,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Result = &Reply_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedInTerm", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Result = &Reply_MarkedInTerm{MarkedInTerm: v}
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bucket", wireType)

@@ -249,7 +249,9 @@ type Fetch struct {
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	// Nobody waits for the answer, so it may wait to share a confirmation, or a courier's frame.
-	Routine       bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
+	Routine bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
+	// That of the index shard's leader.
+	Term          uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *Fetch) GetRoutine() bool {
 		return x.Routine
 	}
 	return false
+}
+
+func (x *Fetch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Feed holds all that a source's changes in (after, through] do to one index shard.
@@ -958,7 +967,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\v\n" +
-	"\aRELEASE\x10\x02\"\x95\x02\n" +
+	"\aRELEASE\x10\x02\"\xa9\x02\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x1e\n" +
 	"\n" +
@@ -972,7 +981,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x12/\n" +
 	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
-	"\aroutine\x18\t \x01(\bR\aroutine\"\xf7\x01\n" +
+	"\aroutine\x18\t \x01(\bR\aroutine\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\"\xf7\x01\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x121\n" +

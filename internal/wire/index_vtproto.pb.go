@@ -83,6 +83,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.WantsLease = m.WantsLease
 	r.BacklogMs = m.BacklogMs
 	r.Routine = m.Routine
+	r.Term = m.Term
 	if rhs := m.Spreads; rhs != nil {
 		tmpContainer := make([]*api.Spread, len(rhs))
 		for k, v := range rhs {
@@ -472,6 +473,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		}
 	}
 	if this.Routine != that.Routine {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -963,6 +967,11 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Routine {
 		i--
@@ -1745,6 +1754,9 @@ func (m *Fetch) SizeVT() (n int) {
 	}
 	if m.Routine {
 		n += 2
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2545,6 +2557,25 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Routine = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4578,6 +4609,25 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Routine = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

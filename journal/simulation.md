@@ -29,7 +29,9 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 The fourth change also found five real bugs in the next 12,000 schedules, after 8,000 had passed.
 
 A pledge that sets no floor was planted too, and dropped: several thousand schedules did not show it, since a witness that can take a
-pledge mostly has the entries a moment later. Only the model holds that rule.
+pledge mostly has the entries a moment later. Only the model holds that rule. Three bugs in unlogged marks went the same way, after 45 s of
+schedules each: a mark that is not confirmed, one that counts though it is from an earlier term, and a lease granted over such a mark. `model/lease.pml`
+finds all three, and so do `TestAMarkCountsOnlyOnceItsLeaderIsConfirmed` and `TestAMarkThatDiedWithItsLeaderLetsNoRowThrough`.
 
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
 being handed over or a link was still stalled, and chose a dead node five times running.

@@ -215,3 +215,33 @@ func TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce(t *testing.T) {
 		s.Run(200 * time.Millisecond)
 	}
 }
+
+func TestAMarkThatDiedWithItsLeaderLetsNoRowThrough(t *testing.T) {
+	for name, step := range map[string]func(*story) steps{
+		"while its commit is in flight":  func(s *story) steps { return commits(s.home("ann")) },
+		"while its answer is on the way": func(*story) steps { return answered(intent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, orders := twoOrders(t, openOrders())
+			held := s.Hold(step(s))
+			closing := s.closeOrder("ann")
+			held.Await()
+			orders.shard().FailOver()
+			s.Run(4 * tick) // The new leader asks for a lease.
+			s.Hold(changes)
+			held.Release()
+			closing.succeeds()
+			orders.list().shows("bob")
+		})
+	}
+}
+
+// A leader that cannot confirm may have a successor, with a lease from an earlier leader of the source.
+func TestAMarkCountsOnlyOnceItsLeaderIsConfirmed(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	round := s.Hold(confirmations(orders.shard()))
+	closing := s.closeOrder("ann")
+	closing.waits(tick)
+	round.Release()
+	closing.succeedsAtOnce()
+}

@@ -2,7 +2,9 @@
 
 package budget
 
-import "context"
+import "time"
 
-// UseHugePages does nothing here.
-func UseHugePages(int64) (touch func(context.Context)) { return func(context.Context) {} }
+type hugePages struct{}
+
+func reserveHugePages(int64) hugePages   { return hugePages{} }
+func (hugePages) touch(int64, time.Time) {}

@@ -17,7 +17,7 @@ const MinMemory = 64 << 20
 
 const (
 	growthPercent = 50
-	maxHeadroom   = 1 << 30
+	maxHeadroom   = 512 << 20
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
 	minGrowth = 8 << 20
@@ -51,7 +51,7 @@ func Heads(memory int64) int { return 8 * Cache(memory) }
 func Log(memory int64) int64 { return min(memory, 1<<30) }
 
 // PaceCollector lets the heap grow between collections by half of what is live,
-// plus an eighth of the memory up to 1 GiB. Each collection adds to the tail
+// plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
 // of latency, so a small heap should not have many. It collects sooner to keep
 // the process within its memory, but always lets the heap grow by a sixth, for a
 // process at a hard limit spends its time collecting and falls further behind.

@@ -27,11 +27,11 @@ func reserveHugePages(memory int64) hugePages {
 	return pages
 }
 
-// touch has the kernel supply the first so many bytes, as far as time allows. That
+// touch has the kernel supply the first so many bytes. That
 // can take 5 ms for a page, which no lane can afford. It goes from the start each
 // time, for the runtime gives idle pages back. Those that are there cost next to nothing.
-func (p hugePages) touch(bytes int64, until time.Time) {
-	for at := int64(0); at < min(bytes, p.size) && time.Now().Before(until); at += hugePage {
+func (p hugePages) touch(bytes int64) {
+	for at := int64(0); at < min(bytes, p.size); at += hugePage {
 		start := time.Now()
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, p.start+uintptr(at), hugePage, unix.MADV_POPULATE_WRITE) // It changes no contents.
 		if took := time.Since(start); took > time.Millisecond {

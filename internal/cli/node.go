@@ -96,9 +96,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 // tuneRuntime fits the Go runtime to a node that has the process to itself.
 func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	runtime.GOMAXPROCS(bell.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
-	tend := budget.PrepareHeap(cfg.MemoryBytes)
+	touchPages := budget.UseHugePages(cfg.MemoryBytes)
 	budget.PaceCollector(cfg.MemoryBytes)
-	go tend(ctx) // It ends with the process.
+	go touchPages(ctx) // It ends with the process.
 }
 
 func newLogger(level slog.Level, asJSON bool) *slog.Logger {

@@ -55,6 +55,20 @@ being written to. A source that is being scanned is also refreshed a third as of
 
 Under load a lane runs one chunk at a time, which is at most 4,000 rows a second. That is four times what Quillmart needs of a shard, and slow where 45 shards share a lane.
 
+## At the issue's size
+
+`ledgerline bench backfill --orders 20000000 --rate 45000 --duration 20s --cancel-after 45s --audit=false`, once, with 9 nodes on 32 cores (db654fc):
+
+| | | Goal |
+|---|--:|--:|
+| Idle | 703,000 rows a second; ready in 28 s | 300,000 |
+| Under 45,000 operations a second | 45,600 rows a second | |
+| The lookups' p99, during against before | 10.2 against 5.05 ms: 2.01 times | 2 |
+| A match in another index is visible within | 49 ms | 2 s |
+| Memory's growth over 45 s of building, all nodes | 63 MiB | |
+
+That left no slack, so a lane now rests 24 times as long as a chunk took, instead of 16.
+
 ## What else a build promises
 
 - **Each row is sent once, a crash costs a source one chunk, and a paused build stands still.** Stories hold those. On real processes we killed the catalog's leader, which led a third of everything else too:

@@ -22,8 +22,8 @@ The rows for steps 1 and 2 are muddied by a bug of step 1, found later: it somet
 
 **1. First touches.** `perf sched` at 12,000 showed only 35 waits over 1 ms in a second, but 305 *runs* over 1 ms. A tenth of all CPU was the
 kernel zeroing huge pages: 3 to 5 ms each, on whichever lane allocated. A node's heap may grow by 512 MB between collections, so at a light load
-a short benchmark never left that phase, and neither does a node in its first minute. Now a goroutine touches them first (`budget/huge_linux.go`).
-The price: a large node's resident memory is its heap's goal from the start. Our earlier finding that "no collection is worse" had been this too.
+a short benchmark never left that phase, and neither does a node in its first minute. Now a goroutine touches them first (`budget/huge.go`).
+It stays 8 s ahead of the heap, so an idle node touches little. Our earlier finding that "no collection is worse" had been this too.
 
 **2. Framed connections** (`framed`, `server/framed.go`). A gRPC stream cost a request two goroutines' wake-ups at each end. Now the caller
 writes to the socket itself, and the node's loop reads and answers. The median login went from 1.02 to 0.89 ms and from 0.95 to 0.77 in two pairs of runs, and the generator
@@ -37,6 +37,20 @@ the time. The price is more, smaller frames. The simulation yields at random poi
 harmful: three runs of three were several times better without. We think that each preemption and each sleep cost a hand-over between threads.
 
 **5. Arming the alarm.** A saturated loop went to sleep after every cycle that had lasted over 200 µs, and was woken at once. That took a tenth of its CPU.
+
+**What the tail is now: collections.** At 100,000 a second on the full data, a second in which no node collects has a login p99 of 4 ms, and others 10 or more. A node
+marks for about 20 ms in every 3 s, and a request passes three to six nodes. Runs of 16 to 20 s, each node on its own CPUs, two of each unless one figure is given:
+
+| | Login p99, ms | |
+|---|--:|---|
+| As it is | 8.7, 9.8; later, on a busier host, 14, 17 | |
+| Three times the headroom | 17, 17 | Quiet for longer, but each collection and each growth of the heap hurt more. |
+| Nearly twice the headroom | 10.7 | |
+| And all nodes collect at the same instants of the wall clock (HASH) | 13, 15 | We expected one spike in 4 s, too short for the p99. It was one spike, and twice as high. Removed. |
+| 4 or 5 threads instead of 6 | 13, 57; 12, 42 | Within the host's noise. |
+| Memtables of 256 MB, to compact less (90,000 a second) | 20, against 9.7 | Twice the memory, and the same CPU. |
+
+Next: allocate less. An operation makes 16 KB in 220 objects, over a third of them in the Raft library.
 
 **Not built.**
 - *A login in one hop,* by a client that remembers whose email it is. The base leader must still confirm itself, so it is four messages in a row, as now.

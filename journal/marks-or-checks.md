@@ -5,8 +5,7 @@
 - **Check on read** (the baseline, b7891e0): read each of a page's 50 rows at its base shard. That is about 46 confirmed reads for each page.
 - **Mark on write** (0c106eb): a close first places a mark on its entry, and a page checks only marked rows, under a lease.
 
-On the same code, a page's p99 is 3.5 ms with marks and 10.8 with checks at 10,000 operations a second, and 7.6 against 40 at 20,000 (`baseline.md`). Marks are the default. A close pays a second replicated write, which doubles its median wait
-(5.8 ms against 2.8 for a create, at 24,000 a second), and if an index shard dies the closes bound for it wait up to 3 s, once.
+On the same code, a page's p99 is 3.5 ms with marks and 10.8 with checks at 10,000 operations a second, and 7.6 against 40 at 20,000 (`baseline.md`). Marks are the default. A close pays a round trip more (see below), and if an index shard dies the closes bound for it wait up to 3 s, once.
 
 Checks stay for three reasons. They are what a pair falls back on when its lease lapses. `full` and filtered queries need the record anyway. And an index
 that is written much more than it is read can choose them (`check_on_read`).
@@ -14,6 +13,20 @@ that is written much more than it is read can choose them (`check_on_read`).
 With a frozen node and marks, 0.35% of all operations in the next 10 s failed or took over 250 ms, and lookups that did not involve that node kept a p99 of
 5.9 ms (`ledgerline bench failover --capacity 40000`, 9 nodes). With checks, nearly every page involves every one of 9 nodes. We have not compared the two
 at 100 nodes.
+
+**Marks need no log.** At first a mark was a replicated write, as the design says, so a close took two commits in a row, and its p99 was the first limit to break.
+But a mark only limits what a lease vouches for, and a lease dies with the leader that holds it. So the leader keeps marks in memory and only confirms itself,
+and the source withholds a later leader's lease until the attempts that rest on old marks are applied (`index/marks.go`, `base/lease.go`, `model/lease.pml`).
+
+| Three runs each, in turn, on 32 cores | Logged (d0cc7e0) | In memory |
+|---|--:|--:|
+| A close at 12,000 a second, median and p99 | 3.8–3.9 and 10.0–13.6 ms | 2.5–2.8 and 7.8–8.8 ms |
+| At 70,000 | 9.2–11.4 and 20.6–29.4 ms | 6.2–6.3 and 15.4–16.0 ms |
+| Login p99 at 70,000 | 7.4–9.8 ms | 6.8–7.2 ms |
+| CPU at 70,000 | 207–227 µs | 195–199 µs |
+| The limits hold at 70,000 | in no run | in all three |
+
+A claim cannot be treated so: it must outlive its leader. Sign-ups are now the first to break the limit.
 
 **The head of a value, in memory.** "Open orders" is a queue, and the engine steps over every deleted key until it compacts. Instead of tuning compaction,
 a leader keeps up to 128 rows at each end of the values that are queried, and updates them with every change (`index/heads.go`). A page from the engine

@@ -46,7 +46,7 @@ marks for about 20 ms in every 3 s, and a request passes three to six nodes. Run
 | As it is | 8.7, 9.8; later, on a busier host, 14, 17 | |
 | Three times the headroom | 17, 17 | Quiet for longer, but each collection and each growth of the heap hurt more. |
 | Nearly twice the headroom | 10.7 | |
-| And all nodes collect at the same instants of the wall clock (HASH) | 13, 15 | We expected one spike in 4 s, too short for the p99. It was one spike, and twice as high. Removed. |
+| And all nodes collect at the same instants of the wall clock (12c0d57) | 13, 15 | We expected one spike in 4 s, too short for the p99. It was one spike, and twice as high. Removed. |
 | 4 or 5 threads instead of 6 | 13, 57; 12, 42 | Within the host's noise. |
 | Memtables of 256 MB, to compact less (90,000 a second) | 20, against 9.7 | Twice the memory, and the same CPU. |
 

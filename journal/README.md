@@ -5,7 +5,7 @@ machines, and each file says how far to trust its own.
 
 **Indexes**
 - [feeding-the-indexes](feeding-the-indexes.md): a fetch is also a subscription, and a change is shown before it is logged.
-- [marks-or-checks](marks-or-checks.md): mark a row when it leaves, and keep the ends of values in memory.
+- [marks-or-checks](marks-or-checks.md): mark a row when it leaves, without logging the mark, and keep the ends of values in memory.
 - [hot-values](hot-values.md): spreading, sharing a page, and relays instead of reads from followers.
 - [overload](overload.md): an allowance for each lane, back-pressure, and long outages.
 - [backfill](backfill.md): the index shards pace a build, and its chunks must not come in bursts.
@@ -25,7 +25,7 @@ machines, and each file says how far to trust its own.
 
 **Speed**
 - [baseline](baseline.md): the first working commit against the latest; marks against checks; what TLS costs.
-- [wake-ups](wake-ups.md): one polling loop for each node, and fewer hops for a lookup.
+- [wake-ups](wake-ups.md): one polling loop for each node, fewer hops for a lookup, and CPUs of its own.
 - [lookups-first](lookups-first.md): where the lookups' tail came from; framed connections for clients, and lookups that overtake writes.
 - [transport](transport.md): plain frames between nodes, instead of gRPC.
 - [cpu-per-operation](cpu-per-operation.md): small caches and fewer allocations.

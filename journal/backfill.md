@@ -55,7 +55,7 @@ being written to. A source that is being scanned is also refreshed a third as of
 
 Under load a lane runs one chunk at a time, which is at most 4,000 rows a second. That is four times what Quillmart needs of a shard, and slow where 45 shards share a lane.
 
-## At the issue's size
+## At 20 million rows
 
 `ledgerline bench backfill --orders 20000000 --rate 45000 --duration 20s --cancel-after 45s --audit=false`, once, with 9 nodes on 32 cores (db654fc):
 

@@ -18,8 +18,8 @@ The cost: reported lag is the age of the last proof, so it reads up to 500 ms wh
 
 **Showing a change before it is logged.** At first a query saw a change once the index shard had replicated it. That made each change
 a Raft entry of its own at low load, kept each leave mark alive for one more commit, and made token holders wait for a sync. But a
-change is committed at its source before it is sent. Now the leader shows it at once (`index/shown.go`), and logs it with the next
-mark or the next tick. If that leader fails, its successor fetches again from the logged checkpoint, and has neither lease nor
+change is committed at its source before it is sent. Now the leader shows it at once (`index/shown.go`), and logs it at the next
+tick, in a batch. If that leader fails, its successor fetches again from the logged checkpoint, and has neither lease nor
 proof until it has. Unique indexes still show only what is logged, since claims are judged at apply.
 
 **Claims in order.** The design lets two writes that block each other abort and retry. A write has at most one value in each unique index, so

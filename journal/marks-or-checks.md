@@ -14,7 +14,7 @@ With a frozen node and marks, 0.35% of all operations in the next 10 s failed or
 5.9 ms (`ledgerline bench failover --capacity 40000`, 9 nodes). With checks, nearly every page involves every one of 9 nodes. We have not compared the two
 at 100 nodes.
 
-**Marks need no log.** At first a mark was a replicated write, as the design says, so a close took two commits in a row, and its p99 was the first limit to break.
+**Marks need no log.** At first a mark was a replicated write, like a claim, so a close took two commits in a row, and its p99 was the first limit to break.
 But a mark only limits what a lease vouches for, and a lease dies with the leader that holds it. So the leader keeps marks in memory and only confirms itself,
 and the source withholds a later leader's lease until the attempts that rest on old marks are applied (`index/marks.go`, `base/lease.go`, `model/lease.pml`).
 

@@ -53,7 +53,11 @@ func (r *Runner) Sweep(ctx context.Context) (*report.Result, error) {
 	}
 	l := &ladder{Runner: r, scenario: "sweep"}
 	for _, rate := range r.Rates {
-		if _, err := l.step(ctx, rate, r.Duration); err != nil {
+		_, err := l.step(ctx, rate, r.Duration)
+		if errors.Is(err, errTooLate) && len(l.runs) > 0 {
+			r.logf("the sweep ends before %.0f: %v", rate, err) // An overloaded run has overrun. What was measured still counts.
+			break
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -31,6 +32,8 @@ const (
 	// Progress is logged this often.
 	logInterval = 10 * time.Second
 )
+
+var errTooLate = errors.New("this part is ready too late for --start-at")
 
 // Runner runs a scenario on one store.
 type Runner struct {
@@ -136,7 +139,7 @@ func (r *Runner) nextStart(length time.Duration) (time.Time, error) {
 	}
 	start := now.Add(time.Unix(r.StartAt, 0).Sub(now)) // on the monotonic clock
 	if late := now.Sub(start.Add(-r.Warmup)); late > 0 {
-		return start, fmt.Errorf("this part is ready %v too late for --start-at", late.Round(time.Millisecond))
+		return start, fmt.Errorf("%w, by %v", errTooLate, late.Round(time.Millisecond))
 	}
 	r.StartAt += int64((length + 4*r.Timeout + r.Warmup).Seconds())
 	return start, nil

@@ -11,8 +11,24 @@ Checks stay for three reasons. They are what a pair falls back on when its lease
 that is written much more than it is read can choose them (`check_on_read`).
 
 With a frozen node and marks, 0.35% of all operations in the next 10 s failed or took over 250 ms, and lookups that did not involve that node kept a p99 of
-5.9 ms (`ledgerline bench failover --capacity 40000`, 9 nodes). With checks, nearly every page involves every one of 9 nodes. We have not compared the two
-at 100 nodes.
+5.9 ms (`ledgerline bench failover --capacity 40000`, 9 nodes). With checks, nearly every page involves every one of 9 nodes.
+
+**On 100 one-core machines** ([what they were like](../bench/results/scale/README.md); one run each, d2ca154):
+
+| | Marks | Checks |
+|---|--:|--:|
+| `list`, median and p99 in ms, at 500 a second | 5.1, 10 | 15, 35 |
+| at 2,000 | 5.3, 13 | 21, 79 |
+| at 8,000 | 7.7, 23 | 153, 389 |
+| `close`, at 500 | 11, 20 | 5.8, 16 |
+| at 8,000 | 14, 35 | 23, 137 |
+| Nodes' CPU for an operation at 2,000, idle cost included | 5.9 ms | 7.9 ms |
+| Packets for an operation at 8,000 | 18 | 43 |
+| Pages over 100 ms in the second when the leader of three base shards froze | 0 of 166 | 23 of 165 |
+| Pages over 100 ms or failed while one base shard had no majority: first 2 s | 1.2% | 15% |
+| the next 7 s | 11% | 9% |
+
+Checks nearly fill these machines at 8,000 a second, and marks at 33,000. Marks hide a failover. They do not hide an outage, since the lease lapses and the pair falls back on checks.
 
 **Marks need no log.** At first a mark was a replicated write, like a claim, so a close took two commits in a row, and its p99 was the first limit to break.
 But a mark only limits what a lease vouches for, and a lease dies with the leader that holds it. So the leader keeps marks in memory and only confirms itself,

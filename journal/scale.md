@@ -1,26 +1,77 @@
 # Hundreds of processes, and hundreds of machines
 
-**In short.** The largest cluster that ran had 300 one-core machines. It gave no wrong answer and did not collapse, but it missed
-the goals for throughput and latency by far. We asked for 900 machines once, and after 18 minutes were told that none could be
-started. The machines, the raw results and the plots are in [bench/results/scale](../bench/results/scale/README.md).
+**In short.** The largest cluster that ran had 300 one-core machines, and the most data was 20 million records, on 275 of them. There was no wrong
+answer and no collapse. 300 machines kept the limits at 8,000 operations a second, and answered 180,000 of 200,000 far outside them. That misses the goals by far.
+**900 machines never ran.** Once we asked for them, and after 18 minutes none could be started. The second time 320 took 12 minutes to start, which left
+no time for more. The machines, the raw results and the plots are in [bench/results/scale](../bench/results/scale/README.md).
 
-## Many processes on one machine
+## The problem: packets
 
-The machine had 32 cores and was crowded with other work. 300 processes serve 2 s after `ledgerline dev`, and 900 after 5.6 s.
-What grows is the 17,760 pairs of a base shard and an index shard, each refreshed twice a second.
+We had expected the cost of an operation to be its work. On these machines it is its packets: a busy machine gave our process a quarter of its core.
+A toy that only sent 1,400 small messages a second took 33 to 50% of a machine. An operation is about eight messages, and in a large cluster few share a packet.
+In the first run on 300 machines no rate kept the limits, and an index leader's machine was 41% busy when idle.
 
-| Idle, 300 processes, one reading each | Median CPU | Mean CPU | Median memory |
-|---|--:|--:|--:|
-| At first: six messages for each refresh | 5.1% | 5.3% | 63 MiB |
-| Routine fetches share a confirmation, at a phase of the wall clock for each node | 3.2% | 4.2% | 56 MiB |
-| A quiet connection is acknowledged every 8 frames, not every second; writes bypass the runtime | 2.9% | 3.4% | 59 MiB |
+| Tried | | |
+|---|---|---|
+| **One connection for both directions** | With one each way, every frame drew a bare acknowledgement. In the toy, a third fewer packets and over a quarter less CPU. On 30 machines the p99 of `list` at 8,000 a second went from 135 ms to 47, and 48,000 of 50,000 were answered instead of 35,000. | Kept. Later code gave back part of that: 69 ms and 41,000. We did not find where. |
+| UDP, in the toy | Half the packets, but only a tenth less CPU than a two-way connection. | Not built. |
+| **Couriers** for routine fetches (`route/courier.go`) | On 100 machines at 500 a second, an index leader's machine had 1,340 packets a second instead of 2,420, and was 21% busy instead of 35%. At 16,000 the p99 of `list` was 52 ms instead of 80. | Kept. Reported lag grows by up to 150 ms. |
+| **The catalog's nodes hold nothing else,** beyond 64 nodes | Its leader had shared a machine with an index leader, 35 to 69% busy. Now 17 to 27%, at any rate. | Kept. At first that made them the idlest nodes, and so couriers. |
+| An idle disk is synced once a second, not ten times | Not measured alone. | Kept. |
+| Bells by channel on one core | On 100 machines, a fifth less CPU at 2,000 a second, and a p99 of 73 ms instead of 146 at 16,000. | Kept. |
+| A polling cycle of 0.5, 2 or 5 ms instead of 0.1 | 15 to 40% less CPU in our process at light load, and no more throughput. A better p99 at 0.5 ms turned out to belong to whichever ran second. | Dropped. |
+| Sending at most every 10 ms; delaying TCP's acknowledgements | No gain. | Dropped. |
+| Refusing writes after 100 ms in a lane's queue, instead of 4 | 41,000 answered of 50,000, instead of 22,000. The host's pauses had looked like overload. | Kept, as `--shed-after`. The price is waits of seconds in overload. |
 
-The phase also ends the burst in which a node sent all its fetches at once. The goal of 3% holds only for the median: the leader of
-an index shard took about 6%. These readings are older than the polling loop, and were not repeated.
+We did not build refreshes that ride on marks: at 33,000 a second a pair has a mark only every 2 s. Nor machines of their own for index leaders: at 300 that doubles up the base leaders instead.
 
-**900 processes did not pass the checker.** Beside the other work the load average reached 2,000, and the run never got past making its
-indexes. Reading the router, we found that it makes such a state worse: each call that had waited 100 ms asked another replica at every tick,
-which is ten times the idle traffic. Now at most 16 shards are doubted at a tick, by one call each. The run was not repeated, for want of a quiet machine.
+| 300 machines, leading a shard of | Idle, at first | Idle | 8,000 a second | 33,000 | 100,000 |
+|---|--:|--:|--:|--:|--:|
+| `open_by_merchant` | 41% | 15%, 870 | 28%, 1,530 | 55%, 3,640 | 94%, 7,450 |
+| `by_email` | 22% | 11%, 520 | 29%, 1,730 | 70%, 5,010 | 97%, 9,620 |
+| `orders` | 17% | 10%, 480 | 19%, 850 | 39%, 1,980 | 69%, 4,720 |
+| Packets sent for an operation, by all nodes | | | 21 | 12 | 9 |
+
+That is how busy the median machine was by its own accounts, withheld time included, and its packets a second, in and out. Seen from the host, the
+median was 48% over half a minute of 33,000 to 50,000, and memory 17 to 19% of 4 GiB, or 29% with 20 million records.
+
+## 30, 100 and 300 machines
+
+| Machines | p99 of `list` at 8,000 a second | At first | Within the limits | With under 1% errors | For each machine | Most answered | For each machine |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 30 | 69 ms | 315 | none | 16,000 | 530 | 41,000 of 50,000 | 1,360 |
+| 100 | 36 ms | 672 | none | 33,000 | 330 | 49,500 of 50,000, the most offered | 495 |
+| 300 | 7.4 ms | 126 | 8,000 | 50,000 | 170 | 241,000 of 330,000 | 810 |
+
+The goal was 1,100 a machine within the limits, and at 300 machines 80% of the figure at 30. We have 27, from one run of 6 s; the run before it, at 2,000 a second, broke the
+limit on writes. By the looser measures, 300 machines have 31% and 60% of what 30 have.
+
+**Where it stops.** First at the busiest leader of `open_by_merchant`, which we take to have the top merchant. It is 88% busy at 16,000 a second, and causes the tail of `list` from there on. No merchant was spread: none reached `--hot-rate`, which is set
+for a fast core. Then at the 16 leaders of `by_email`, from 50,000, and at all 80 index leaders by 100,000. More machines relieve none of those. Beyond that batches grow, so answers still
+rise. At 330,000 the generators fell behind, and we went no higher. A run with a lower `--hot-rate` was lost to broken tunnels.
+
+**With 20 million records,** on 275 machines, lookups were much the same: a p99 of 12.5 ms for `login` and 7.8 for `list` at 8,000 a second. `close` had 146, which we did not explain. Of 200,000 a second, 147,000
+were answered, and 151,000 with `by_status` being built; the rest were mostly refused, and a new order took 10 s or more to be listed. Between those two runs, 16,000 were served with a p99 of 28 ms for `list`. The checker ran
+through the second and passed, with 10,295 calls. The build scanned 500,000 rows a second at best and stood still in the overload. It had done 8.9 of 19.5 million rows when our time ended.
+
+## Faults on 300 machines
+
+At 16,000 a second, with 2,350 token queries a second among them, and 1.6 million orders:
+- One base leader lost power and another was frozen. In the next 10 s, 0.01% of the worst kind failed or took over 250 ms (goal: 1%). Uninvolved lookups had a p99 of 41 ms (goal: 20), as they had before the fault.
+- `by_status` was built in 23 s with that machine down. The p99 of lookups was up to 470 ms for its first two seconds, and then unchanged. Once it was ready, with status=open over 18 buckets, a new order was
+  listed within about 100 ms. We have no figure for the page of `status` itself; in the first run on 300 machines a match was visible within 1.1 s.
+- A zone was cut off for 16 s, with the catalog's leader in it. Requests failed for one second, and service was normal after three.
+- **Healing went worse than the cut.** For 10 s up to 94% of `list` failed. We think that leaders moved back before their machines could reach everyone. Then 6 to 10% went on failing, as the tunnels of three
+  machines stayed broken in part, until we drained those. So service did **not** return unaided.
+- The catalog's preferred leader then lost power, which changed nothing for clients. Its machines stayed under half busy, except for some seconds after the healing (76% at most) and at that restart.
+- The generator found no wrong answer, and the checker none in 32,279 calls. **The checker's run failed all the same:** eight calls of its audit got no answer. Its own machine had broken tunnels, and we had begun an
+  overload meanwhile, so we cannot say which was the cause.
+
+**A gap that this showed.** A leader that reaches a follower, but not the clients or the other shards, goes on leading. That happened at least three times by itself. Its shards were out of service until we stopped or drained it,
+and the first time `status` said that all was well. Clients take no detour through another node, and nothing moves a leader for being unreachable.
+
+**Adding machines.** 18 joined 6 at 6,000 a second, and had their share of replicas and leaders after 18 s. 0.05% of requests were refused. The p99 of `list` was 150 to 390 ms before, 800 in the worst second, and about 50 afterwards.
+The highest rate with under 1% errors rose from 8,000 to 33,000. The 6 had collapsed under overload, to 2,700 of 50,000; that was before the present admission. An earlier try, from 6 two-core machines to 12, had raised nothing.
 
 ## Twelve machines
 
@@ -28,64 +79,36 @@ The checker passed through power loss (one, two zones, all), three kinds of part
 hour, a replaced machine and an emptied disk: 732,742 calls, seed 1201. It passed again after the work on speed: 506,020 calls, seed 1202.
 And at 9336b6c, before the last fix to the witness: 399,153 calls, seed 1203. In that run our script failed to restart the machine with the emptied disk, and the audit waited until we did, two minutes later.
 
-| At 4,000 a second; p99 over the next 10 s, in ms | `login` | `list` | `token_list` | Worst second | Uninvolved | Slowest token holder |
-|---|--:|--:|--:|--:|--:|--:|
-| Goal | 25 | 25 | 25 | 500 | 20 | 2,000 |
-| Frozen | 14 | 7 | 7 | 252 | 11 | 326 |
-| Killed | 16 | 37 | 19 | 852 | 34 | 991 |
+| Two cores each; p99 over the next 10 s, in ms | `login` | `list` | `token_list` | Worst second | Uninvolved | Slowest token holder | Limits hold again |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Goal | 25 | 25 | 25 | 500 | 20 | 2,000 | 5 s |
+| Killed, at 1,500 a second | 9.4 | 6.7 | 7.0 | 107 | 9.0 | 146 | **11 s** |
+| Frozen | 7.5 | 6.7 | 6.3 | 112 | 7.0 | 249 | 1 s |
+| Killed, at 4,000 | 22 | 18 | 18 | 185 | **22** | 602 | **no** |
+| Frozen | **28** | **29** | 22 | 334 | **26** | 334 | **no** |
 
-The kill itself cost one second with a p99 of 113 ms. The misses come from a stall of 0.9 s, six seconds later. Stalls like it also came in runs
-without a fault, and we did not find their cause. In neither run did the limits hold again within 5 s, nor did they in the second before the fault.
+At 4,000 these machines are outside the limits all through the run. Fetches did not grow: 35,500 a second before, and 35,200 after.
 
-## 30, 100 and 300 machines
+**The stalls of 0.9 s** that earlier runs had, with and without faults, are most likely the network's. We ran a probe on each of 12 machines that timed a sleep, a sync, and a round trip that only the kernels handle.
+In five minutes it logged one event of over 100 ms: a round trip of 623 ms between two machines. The only stall of the 150 s without faults, of 864 ms, was in the same two seconds.
 
-We had expected the cost of an operation to be its work. On these machines it is its packets: a busy machine gave our process a quarter of its core.
+## Many processes on one machine
 
-| Machines | p99 of `list` at 8,000 a second | Highest rate with under 0.1% errors | Most answered | For each machine |
-|---|--:|--:|--:|--:|
-| 30 | 315 ms | 8,000 | 41,000 of 50,000 | 1,360 |
-| 100 | 672 ms | not recorded | 42,000 of 50,000 | 420 |
-| 300 | 126 ms | 16,000 | 139,000 of 200,000 | 460 |
+The machine had 32 cores. `ledgerline dev --nodes 300` serves after 1.1 s, and with 900 after 2.9 s. What grows is the 17,760 pairs of a base shard and an index shard, each refreshed twice a second.
 
-The goal was 1,100 a machine within the limits, and at 300 machines 80% of the figure at 30. The last column is far outside the limits, and is no ceiling
-either: the answers still rose with the rate offered, as batches grew. Twelve seconds after 200,000 a second, a run at 8,000 was as good as before, and the audit found nothing.
+| Idle, 300 processes, one reading each | Median CPU | Mean CPU | Median memory |
+|---|--:|--:|--:|
+| At first: six messages for each refresh | 5.1% | 5.3% | 63 MiB |
+| Routine fetches share a confirmation, at a phase of the wall clock for each node | 3.2% | 4.2% | 56 MiB |
+| A quiet connection is acknowledged every 8 frames, not every second; writes bypass the runtime | 2.9% | 3.4% | 59 MiB |
+| The polling loop, couriers, two-way connections and fewer syncs | 1.7% | 2.0% | 49 MiB |
 
-**The bottleneck is the 80 index leaders,** whose number does not grow with the cluster. Each hears from all its sources, and with one source on each
-machine no two messages share a packet. Machines busy, at the median, by their own accounts and with withheld time:
+The goal of 3% is missed by 17 of the 300, at up to 5%; there are 16 couriers and one leader of the catalog. The most memory was 92 MiB, within the goal of 100.
 
-| 300 machines, leading a shard of | Idle | 8,000 a second | 33,000 | 200,000 |
-|---|--:|--:|--:|--:|
-| `open_by_merchant` | 41% (our process: 11%) | 56% | 88% | 100% |
-| `by_email` | 22% | 55% | 88% | 99% |
-| `orders` | 17% (our process: 4.7%) | 33% | 62% | 92% |
+**900 processes** ran the checker's mix for 60 s, at 300 pieces of work a second: 26,123 calls, and no violation. That is not yet a pass, for the audit broke off: a source refused to verify
+an index that was ready. b59b4e3 fixed that afterwards.
 
-The catalog's leader also led an index shard, since placement weighs all other replicas alike. It was 35 to 69% busy at 8,000 a second, so its goal of half was not shown.
+An earlier try had starved its machine. Reading the router, we found that it makes such a state worse: each call that had waited 100 ms asked another replica at every tick.
+Now at most 16 shards are doubted at a tick, by one call each.
 
-**The hot merchant was not the first limit.** On 100 machines, uniform merchants gave 44,000 of 50,000 against 42,000. At 300 the busiest machines were largely the same
-ones idle and loaded. No merchant reached `--hot-rate`, which is set for a fast core. Spreading would not cure a merchant that is much read, for its first bucket
-still takes every query and then asks the others. With `status=open` over 19 buckets, its page took 297 ms at the median, against 11 for a merchant's.
-
-| Tried | | |
-|---|---|---|
-| Refusing writes after 100 ms in a lane's queue, instead of 4 | 41,000 answered of 50,000, instead of 22,000. The host's pauses had looked like overload. | Kept, as `--shed-after`. The price is waits of seconds in overload. |
-| Sending at most every 10 ms | 21,800 answered of 33,000, against 23,400. | Dropped. |
-| Delaying TCP's acknowledgements | About 3% fewer packets, and no less CPU. | Dropped. |
-
-**Faults on 300 machines,** at 8,000 a second:
-- One base leader lost power and another was frozen. In the next 10 s, 0.31% of the worst kind failed or took over 250 ms (goal: 1%). Uninvolved lookups had a
-  p99 of 129 ms (goal: 20), and of about 70 just before.
-- `by_status` was built over 2.2 million rows in 52 s, with one machine down and the zone cut in between. It pushed the p99 of `list` to 2.5 s. We think that is because each
-  source paces its scan by its own clients, and had too few to count as busy. **Nothing bounds what 270 scans do to 32 index shards together.**
-- A zone was cut off for 15 s. Service went on unaided, but over 1% of `list` failed for about 6 s after the cut, and again after the healing.
-- The catalog's leader was killed. It shared an `orders` shard with the machine that was still down, and over 1% of `list` failed for 6 s.
-- With `by_status` ready, a match was visible within 1.1 s, and 0.2% of writes were refused. That mix had a twentieth of the usual queries on `status`.
-- The generator checked every answer, and found none wrong. The checker ran beside it on tables of its own, and found no fault in 35,320 calls. It still
-  counts that run as failed, since we had left a machine down and its audit could not start.
-
-**Adding machines.** 70 joined 30, and had their share of replicas and leaders after 12 s. 200 joined those 100, and had theirs after 18 s. Both were meant to happen under
-load, and both times our load had failed to start. So we did it again, from 6 two-core machines to 12, at 15,000 a second. The new ones had their share after
-21 s, no request failed, and the worst second's p99 of `list` was 119 ms, against 25 to 37 before. **Capacity did not rise:** 60,000 of 60,000 were answered
-instead of 57,600, but 67,600 of 90,000 instead of 71,400. The nodes' CPU for an operation rose by 28 to 72%, as one would expect of smaller batches. We did not look for the bottleneck.
-
-**What to try next,** none of it built: fewer pairs, by a relay in each zone or a longer lease; machines of their own for index leaders; reads from followers; and a
-limit on a build as a whole.
+**What to try next:** moving a leader that others cannot reach; handing leadership back slowly after a cut; a `--hot-rate` that follows the machine; more shards for `by_email`.

@@ -39,7 +39,10 @@ wrapped each socket and hid its descriptor, and the code fell back in silence. W
 2.9 and 2.7 cores, in turn with 4.0, 3.5 and 3.4 before, on a busy machine.
 
 **Silence.** gRPC's keepalive pings at most every 10 s, and TCP's timers see nothing wrong when a proxy swallows the data. So
-the receiver acknowledges now and then, and a sender that is owed an acknowledgement for 3 s dials again.
+a receiver that has nothing to say acknowledges now and then, and a sender that is owed a word for 3 s dials again.
+
+**One connection for both directions** came later, and saves a third of all packets (`scale.md`). A node sends by the connection that its peer has made, if there is
+one. If both dial at once they may keep one each, which is only slower. That spares us a rule for replacing a connection that is in use.
 
 **What TLS costs.** With TLS on every connection, at 12,000/s on 9 nodes, the `crypto` packages took 3.2% of the nodes' CPU in
 one 10 s profile. Three runs each way on 3 nodes could not tell them apart: 302 to 371 µs/op without, and 293 to 375 with.

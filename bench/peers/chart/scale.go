@@ -64,9 +64,9 @@ func drawFaults(dir string) error {
 	if err := json.NewDecoder(text).Decode(&run); err != nil {
 		return err
 	}
-	f := newFigure("Faults at 8,000 a second on 300"+machinesNote,
-		"seconds. 10: power loss and a freeze. 25 to 77: a build.\n55 to 70: a zone is cut off. 95: the catalog's leader is killed.", "p99, ms; 60000 stands for errors")
-	f.Y.Scale, f.Y.Tick.Marker = plot.LogScale{}, ticks(30, 100, 300, 1000, 3000, 10_000, 60_000)
+	f := newFigure("Faults at 16,000 a second on 300"+machinesNote,
+		"seconds. 10: power loss and a freeze. 25 to 48: a build. 59 to 75: a zone is cut off,\nand the tunnels of three machines stay broken. 95: a machine of the catalog loses power.", "p99, ms; 60000 stands for errors")
+	f.Y.Scale, f.Y.Tick.Marker = plot.LogScale{}, ticks(10, 30, 100, 300, 1000, 3000, 10_000, 60_000)
 	for _, kind := range []report.Kind{report.Login, report.List, report.Close} {
 		var points plotter.XYs
 		for i, second := range run.Series {

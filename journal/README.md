@@ -24,7 +24,7 @@ machines, and each file says how far to trust its own.
 - [documents-and-keys](documents-and-keys.md): records stay bytes, and all numbers have one key encoding.
 
 **Speed**
-- [baseline](baseline.md): the first working commit against the latest; marks against checks; what TLS costs.
+- [baseline](baseline.md): the first working commit against the latest; marks against checks; what TLS costs; a lost node.
 - [wake-ups](wake-ups.md): one polling loop for each node, fewer hops for a lookup, and CPUs of its own.
 - [lookups-first](lookups-first.md): where the lookups' tail came from; framed connections for clients, and lookups that overtake writes.
 - [transport](transport.md): plain frames between nodes, instead of gRPC.

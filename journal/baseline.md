@@ -1,58 +1,77 @@
-# The baseline against the latest; marks against checks; TLS
+# The baseline against the latest; marks against checks; TLS; a lost node
 
-**The question.** What did the work on speed buy, since the first commit that did the whole job (b7891e0)? We ran that and 58f8504 in turn,
+**The question.** What did the work on speed buy, since the first commit that did the whole job? `bench/BASELINE` names it (ea302ca). We ran that and 401eaaa in turn,
 three times each, with 9 nodes and the generator on one virtual machine of 32 AMD EPYC cores that ran nothing else.
 
-`bench/BASELINE` names ea302ca, two commits later, which is the first that builds as committed. It adds only the generated files and a fix to the restart gate.
-
 ```
-go generate ./api     # at b7891e0 only: it lacks four generated files, and does not build without them
-go build -o bin/ledgerline ./cmd/ledgerline
+CGO_ENABLED=0 go build -o bin/ledgerline ./cmd/ledgerline
 sweep="bin/ledgerline bench sweep --duration 5s --warmup 1s --accounts 100000 --orders 300000 --audit=false"
-$sweep --rates 4000,10000,20000,40000                 # baseline: b7891e0
-$sweep --rates 4000,10000,20000,40000,70000,100000    # marks: 58f8504 as it comes
-$sweep --rates 10000,20000 --check-on-read            # 58f8504
-$sweep --rates 10000,20000 --tls                      # 58f8504, with marks
+$sweep --rates 4000,10000,20000,40000              # baseline at ea302ca, and marks at 401eaaa
+$sweep --rates 4000,10000,20000 --check-on-read    # 401eaaa
+$sweep --rates 4000,10000,20000 --tls              # 401eaaa, with marks
 ```
 
 Waits are in milliseconds: the median run, and in brackets the worst. Every run is in [baseline.csv](../bench/results/baseline.csv),
-in the order that they were made. None had an error.
+in the order that they were made.
 
 | System | Offered, ops/s | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| baseline | 4000 | 1 of 3 | 3.1 (3.6) | 11 (11) | 12 (13) | 6.8 (8.3) | 13 (17) | 4055 | 0 |
-| baseline | 10000 | 0 of 3 | 5.2 (5.6) | 15 (17) | 17 (19) | 9.9 (11) | 19 (22) | 2080 | 0 |
-| baseline | 20000 | 0 of 3 | 11 (13) | 33 (37) | 35 (42) | 19 (23) | 37 (43) | 1096 | 0 |
-| baseline | 40000 | 0 of 3 | 33 (42) | 96 (130) | 98 (135) | 45 (67) | 87 (112) | 562 | 0 |
-| marks | 4000 | 3 of 3 | 1.3 (1.4) | 3.7 (3.8) | 2.9 (3.4) | 6.8 (7.2) | 12 (12) | 1934 | 0 |
-| marks | 10000 | 3 of 3 | 1.3 (1.4) | 4.1 (4.3) | 3 (3.3) | 8 (8.3) | 13 (14) | 983 | 0 |
-| marks | 20000 | 2 of 3 | 1.5 (1.6) | 9.1 (14) | 6 (10) | 18 (22) | 18 (22) | 643 | 0 |
-| marks | 40000 | 0 of 3 | 2 (2.6) | 12 (17) | 8.2 (13) | 21 (30) | 24 (35) | 395 | 0 |
-| marks | 70000 | 0 of 3 | 3.5 (5.1) | 28 (37) | 22 (26) | 52 (59) | 51 (65) | 257 | 0 |
-| marks | 100000 | 0 of 3 | 7.8 (13) | 47 (582) | 31 (387) | 71 (573) | 74 (590) | 190 | 0 |
-| check-on-read | 10000 | 0 of 3 | 2.2 (2.3) | 11 (13) | 11 (13) | 6.6 (6.7) | 14 (14) | 1071 | 0 |
-| check-on-read | 20000 | 0 of 3 | 3.6 (3.7) | 40 (41) | 36 (42) | 15 (18) | 31 (32) | 676 | 0 |
-| tls | 10000 | 3 of 3 | 1.4 (1.7) | 6.3 (6.9) | 3.9 (5) | 12 (16) | 14 (19) | 1019 | 0 |
-| tls | 20000 | 2 of 3 | 1.6 (1.7) | 10 (10) | 6.7 (7.8) | 16 (19) | 19 (20) | 653 | 0 |
+| baseline | 4000 | 1 of 3 | 2.8 (7.1) | 10 (36) | 11 (40) | 4.8 (19) | 11 (33) | 3840 | 0 |
+| baseline | 10000 | 0 of 3 | 4.4 (14) | 18 (76) | 19 (75) | 8.3 (37) | 16 (70) | 2172 | 0 |
+| baseline | 20000 | 0 of 3 | 15 (23) | 47 (96) | 50 (99) | 23 (42) | 39 (84) | 1145 | 0 |
+| baseline | 40000 | 0 of 3 | 28 (97) | 97 (635) | 98 (524) | 42 (692) | 77 (errors) | 586 | 1 |
+| marks | 4000 | 3 of 3 | 0.69 (0.88) | 1.8 (3.2) | 1.7 (2.6) | 4.1 (5.9) | 9.2 (11) | 1297 | 0 |
+| marks | 10000 | 3 of 3 | 0.81 (1) | 2.3 (4.4) | 1.9 (3.5) | 5.3 (9.1) | 11 (13) | 708 | 0 |
+| marks | 20000 | 2 of 3 | 0.99 (1.4) | 2.7 (5.1) | 3.5 (4.2) | 11 (126) | 17 (163) | 400 | 0 |
+| marks | 40000 | 1 of 3 | 1.3 (2.1) | 4.8 (11) | 4.3 (9.8) | 29 (47) | 45 (66) | 258 | 0 |
+| check-on-read | 4000 | 3 of 3 | 1.2 (1.6) | 3.4 (4.5) | 3.4 (4.9) | 3.9 (5.6) | 9.4 (12) | 1408 | 0 |
+| check-on-read | 10000 | 1 of 3 | 1.6 (2.6) | 6 (11) | 5.7 (10) | 9.5 (39) | 19 (48) | 800 | 0 |
+| check-on-read | 20000 | 0 of 3 | 2.5 (4.1) | 11 (16) | 10 (17) | 13 (15) | 26 (29) | 485 | 0 |
+| tls | 4000 | 3 of 3 | 0.71 (0.95) | 1.8 (3) | 1.5 (3) | 4.7 (6.9) | 9.5 (11) | 1301 | 0 |
+| tls | 10000 | 3 of 3 | 0.82 (1.1) | 2.5 (4) | 2.4 (3.2) | 6.1 (8.5) | 11 (13) | 722 | 0 |
+| tls | 20000 | 3 of 3 | 1.1 (1.5) | 2.9 (5.1) | 2.8 (4.5) | 7.8 (11) | 13 (18) | 416 | 0 |
 
-**Capacity** is here the highest rate tried that held the limits. The baseline has none that it held every time: it held 4,000 a second once in
-three, and missed twice by about 1 ms on `list`. The latest held 10,000 every time and 20,000 twice. It held 20,000 all three times
-[beside PostgreSQL](../bench/README.md), on a quieter host and with more data. It never held 40,000. It answers 100,000 a second, but far outside
-the limits. The goal of 200,000 is not met.
+**At 10,000 a second** an operation takes a third of the baseline's CPU (708 µs against 2,172; the goal was half), and the slower lookup's p99 is 2.3 ms instead of 18.
+CPU per operation falls steeply with load in both, so compare it only at equal rates. The latest's nodes each have three CPUs of their own, and the baseline's share all.
+That alone is worth up to a tenth of the CPU and half of the p99 (`wake-ups.md`).
 
-**At the same rate** the slower lookup's p99 is 3 to 8 times lower, and an operation takes 30 to 53% less CPU. The slower lookup used to be the
-page, and is now the login. CPU per operation falls steeply with load in both, so compare it only at equal rates.
+**Capacity** is here the highest rate tried that held the limits. The baseline held 4,000 a second once in three, and nothing higher. On the
+[full data](../bench/README.md) the latest held 40,000 every time, 70,000 in the two runs on a quiet host, and never 80,000. Sign-ups are the first to break their limit.
+So we miss three goals: 100,000 a second within the limits (the lookups' p99 is then 16 ms, and writes' 59), 170 µs an operation (200 at 70,000), and 2 ms at 12,000 (2.6).
+A match was always visible within 9 ms at 12,000, where the goal was 50.
 
-Writes gained less: at 4,000 a second the p99 of order writes is unchanged, because a close now places a mark first.
+Half-way, at 58f8504, the same runs gave 983 µs and 4.1 ms at 10,000, and nothing over 20,000 held. Those rows are in this file's history.
 
-**Marks against checks**, on the same code. With marks a page's p99 is 3.5 ms instead of 10.8 at 10,000 a second, and 7.6 instead of 40 at 20,000,
-for 5 to 8% less CPU. A close pays for it at 10,000, with a p99 of 8.0 ms instead of 6.5, and at 20,000 the ranges overlap. Checks held neither
-rate. So most of the saving in CPU since the baseline is not from marks, but much of the gain in p99 is.
+**Marks against checks**, on the same code. With marks a page's p99 is 2.0 ms instead of 6.0 at 10,000 a second, and 2.4 instead of 11 at 20,000,
+for 12 and 18% less CPU. A close pays a little: its p99 at 4,000 is 4.1 ms instead of 3.8. So most of the saving in CPU since the baseline is not from marks.
 
-**TLS** costs 2 to 4% more CPU on the servers. At 10,000 a second it raised the lookups' p99 from 4.1 ms to 6.3. At 20,000 the difference is less than that
-between runs.
+**TLS** costs less, in CPU and in waits, than the runs differ among themselves.
 
-**How far to trust this.** Each rate ran for only 5 s, without the final audit, and each commit used its own generator. The host had other tenants,
-and was somewhat short of CPU throughout. Summed over the 32 cores, the machine waited for it 39, 29 and 63 s in the baseline's runs of about 45 s, and 56, 57
-and 21 s in the latest's runs of about 99 s. So the baseline was hit harder, and on a quiet host it may well hold 4,000. The first of the latest's runs is the one that
-missed at 20,000 and took 582 ms at 100,000. We cannot tell when in a run the waits fell. No run was left out.
+**How far to trust this.** Each rate ran for only 5 s, without the final audit, and each commit used its own generator. No run was left out.
+
+- In the first round the host was short of CPU. Summed over the 32 cores, the machine waited 152 s for it in the baseline's 46 s, and 104 s in the latest's 90 s. In the other rounds it waited
+  about 1 s. That round has all the worst lookups, and the only errors.
+- In the third round, three steps in a row had slow writes and quick lookups (marks at 20,000 and 40,000, checks at 10,000), on two different clusters.
+  We suspect the host's disk, but did not record it.
+- The one wrong answer is the baseline's: `email_has_two_owners`. Its generator has a known false alarm of that kind at high rates, mended later (9e5389f, `benchmark-generator.md`).
+  We take this to be that, but did not examine it.
+
+## A lost node
+
+`ledgerline bench failover --capacity 70000` at 401eaaa runs 42,000 a second on the full data. The busiest of the nine nodes is killed, and after its return the busiest is frozen.
+These are all three runs ([failover.csv](../bench/results/failover.csv)), over the 10 s after the fault. None had an error or a wrong answer, and each audit passed.
+
+| | Goal | Killed | Frozen |
+|---|--:|--:|--:|
+| `login` p99, ms | 25 | 7.8, 8.1, 7.4 | 11, 8.8, 9.4 |
+| `list` p99 | 25 | 6.9, 7.2, 6.5 | 9.5, 7.0, 7.9 |
+| `token_list` p99 | 25 | 6.3, 6.3, 5.9 | 8.0, 6.5, 6.8 |
+| The worst second's p99 | 500 | 11, 12, 11 | 77, 96, 126 |
+| The slowest token holder | 2,000 | 49, 53, 51 | 181, 259, 211 |
+| p99 of lookups that do not involve the node | 20 | 7.4, 7.8, 7.2 | 9.8, 7.6, 8.3 |
+| The limits hold again after, s | 5 | 4, 1, 2 | **not in 15, not in 15**, 1 |
+| Fetches a second, before and after | | 38,500 and 37,900 | 38,500 and 38,100 |
+
+**One goal is missed.** After a freeze, sign-ups are slow for one second (p99 137 to 183 ms). From then on their p99 moves between 19 and 38 ms from second to second, and the limit is 25.
+They have little slack at this load even before the fault, when most seconds are at 20 to 29. The host was somewhat short of CPU, too: the machine waited 92, 17 and 20 s for it in runs of about 80 s.
+A rehearsal at 70ef414, before marks left the log, missed the same goal and no other.

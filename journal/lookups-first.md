@@ -5,7 +5,7 @@ at 12,000. We had blamed the kernel's scheduler (`wake-ups.md`). That was part o
 
 Unless it says otherwise, each figure is one run of `ledgerline bench sweep`, 4 to 6 s, with 9 nodes and 260,000 records, on 23 to 31 cores of a
 machine with other tenants. Equal runs differed by a factor of two or more in p99, so only the large steps below mean much.
-`baseline.md` has the repeated runs, on the full data.
+`baseline.md` and `bench/README.md` have the repeated runs, the latter on the full data.
 
 | Step | Login p99 at 12,000 | At 50,000 | µs/op at 12,000 |
 |---|--:|--:|--:|

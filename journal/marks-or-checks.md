@@ -5,7 +5,7 @@
 - **Check on read** (the baseline, b7891e0): read each of a page's 50 rows at its base shard. That is about 46 confirmed reads for each page.
 - **Mark on write** (0c106eb): a close first places a mark on its entry, and a page checks only marked rows, under a lease.
 
-On the same code, a page's p99 is 3.5 ms with marks and 10.8 with checks at 10,000 operations a second, and 7.6 against 40 at 20,000 (`baseline.md`). Marks are the default. A close pays a round trip more (see below), and if an index shard dies the closes bound for it wait up to 3 s, once.
+On the same code, a page's p99 is 2.0 ms with marks and 6.0 with checks at 10,000 operations a second, and 2.4 against 11 at 20,000 (`baseline.md`). Marks are the default. A close pays a round trip more (see below), and if an index shard dies the closes bound for it wait up to 3 s, once.
 
 Checks stay for three reasons. They are what a pair falls back on when its lease lapses. `full` and filtered queries need the record anyway. And an index
 that is written much more than it is read can choose them (`check_on_read`).

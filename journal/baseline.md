@@ -35,7 +35,7 @@ in the order that they were made.
 CPU per operation falls steeply with load in both, so compare it only at equal rates. The latest's nodes each have three CPUs of their own, and the baseline's share all.
 That alone is worth up to a tenth of the CPU and half of the p99 (`wake-ups.md`).
 
-**Capacity** is here the highest rate tried that held the limits. The baseline held 4,000 a second once in three, and nothing higher. On the
+**Capacity** is here the highest rate tried that held the limits in short runs, of 5 or 6 s. The baseline held 4,000 a second once in three, and nothing higher. On the
 [full data](../bench/README.md) the latest held 40,000 every time, 70,000 in the two runs on a quiet host, and never 80,000. Sign-ups are the first to break their limit.
 So we miss three goals: 100,000 a second within the limits (the lookups' p99 is then 16 ms, and writes' 59), 170 µs an operation (200 at 70,000), and 2 ms at 12,000 (2.6).
 A match was always visible within 9 ms at 12,000, where the goal was 50.

@@ -147,9 +147,12 @@ func (r *replica) neverVoted() bool {
 // gone reports whether to go on without a node's store. If this disk is known to
 // be old as well, a write may have been on those two alone, so an operator decides.
 func (r *replica) gone(node uint32) bool {
-	fate := r.set.Peer(node).Fate
-	replaced := fate == liveness.Replaced || r.set.View().Node(node).GetState() == api.Node_REPLACED
-	return fate == liveness.GivenUp || replaced && !r.set.oldDisk
+	return r.set.Peer(node).Fate == liveness.GivenUp || r.lost(node) && !r.set.oldDisk
+}
+
+// lost reports whether a node's store has been replaced or given up.
+func (r *replica) lost(node uint32) bool {
+	return r.set.Peer(node).Fate != 0 || r.set.View().Node(node).GetState() == api.Node_REPLACED
 }
 
 // lowerFloor forgets the logs that nobody can be brought up to any more.

@@ -119,7 +119,7 @@ func (r *replica) takeOffer() {
 func (r *replica) lapsed(g *pledge) bool {
 	plan, witness := r.set.View().Shard(r.shard), r.member(g.witness)
 	return plan != nil && plan.Version >= g.State.Group.PlacementVersion && !g.between(plan.Members) ||
-		witness != nil && r.gone(witness.Node)
+		witness != nil && r.lost(witness.Node)
 }
 
 func (r *replica) seekRelease() {

@@ -122,3 +122,22 @@ func TestWhereNobodyCanVouchTheOperatorDecides(t *testing.T) {
 	l.restart(c)
 	l.recovers(a)
 }
+
+// The witness's word can no longer be had, and the old disk of long ago is no reason to wait for it.
+func TestAPledgeEndsWithItsWitnessesDisk(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.load(writePause)
+	restore := copyRunning(l)
+	time.Sleep(time.Second) // Ten generations, by which the peers will know the copy to be old.
+	l.Kill(a)
+	restore()
+	l.restart(a)
+	l.awaitStatus(healthy)
+
+	l.Kill(c)
+	l.write(100)
+	l.Kill(b)
+	l.wipe(b)
+	l.restart(b, c)
+	l.recovers(a)
+}

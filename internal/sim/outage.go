@@ -42,10 +42,10 @@ func (l *workload) outage() {
 	}
 }
 
-// writeThroughout allows each base shard to hold a write up once, for a lease. That may come
+// writeThroughout allows each leader of a base shard to hold a write up once, for a lease. That may come
 // late: an idle index leader goes on fetching from its own node until its log first sticks.
 func (l *workload) writeThroughout(length time.Duration) {
-	c, heldUp := l.newClient("writer"), map[uint32]bool{}
+	c, heldUp := l.newClient("writer"), map[[2]uint64]bool{}
 	c.timeout = leasesOver
 	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
 		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
@@ -55,11 +55,12 @@ func (l *workload) writeThroughout(length time.Duration) {
 		c.write(req, func(reply *api.WriteReply) {
 			// The last try, which is the last call in the history.
 			try := l.history.Ops[len(l.history.Ops)-1]
+			leader := [2]uint64{uint64(home), l.truths[home].term}
 			slow := try.Done-try.Sent > time.Second
-			if reply == nil || slow && heldUp[home] {
+			if reply == nil || slow && heldUp[leader] {
 				l.fail("a write failed or was held up again while shard %d was down, and needs no claim there", l.silenced)
 			}
-			done, heldUp[home] = true, heldUp[home] || slow
+			done, heldUp[leader] = true, heldUp[leader] || slow
 		})
 		l.await("a write", func() bool { return done })
 	}

@@ -86,6 +86,8 @@ A third review read the pledges, before any long run. These were found by argume
 | Chunks of dropped builds were still sent, and each held one of its lane's three background slots until it timed out. | After several rebuilds in a row, all builds stood at 54% for minutes on an idle cluster. | A chunk whose build has gone is not begun. | `TestNoChunkIsSentForABuildThatTheCatalogHasDropped` |
 | A lane ran one scan at a time, and held its place through each wait for an index shard that was down, and then rested. With 30 small shards to a lane, one pass took minutes. | A build was not done in 3 minutes (seed 6007, `39569ab`; three runs at `b750681` had ended so too). The cause was read from the code. | A scan's short last chunk gives up its place before it is sent. | Chaos with 300 shards |
 | A base leader fell between delivering the end of its scan and logging it. The index became ready, so the scan was never taken up again, and that shard refused `index verify` and repairs for good. Queries were right. | The audit got `index_not_ready`, on 150 and on 900 processes, where a starved machine changes leaders often. | A ready build counts as scanned. | `TestAnIndexCanBeRepairedThoughASourceNeverLoggedTheEndOfItsScan` |
+| A node remembered for its whole run that its disk had been old. The rule that then leaves a replaced voter to an operator also kept its pledges from lapsing, long after the repair. | Three shards waited for an emptied disk (seed 9112, `401eaaa`). The simulation loses one disk in a schedule, so it could not have found this. | A pledge lapses whenever its witness's store is lost. | `TestAPledgeEndsWithItsWitnessesDisk` |
+| A node's old disk knew only stores that had all been replaced since. It had no replicas left, so nobody called it. | It never rejoined (seed 9523, `ed306ad`). | **Not fixed.** A greeting shows it a store of its own cluster, which it could ask for the catalog. | Nothing |
 
 ## Found on real processes, by `test/durability`
 

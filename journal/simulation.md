@@ -34,11 +34,11 @@ schedules each: a mark that is not confirmed, one that counts though it is from 
 finds all three, and so do `TestAMarkCountsOnlyOnceItsLeaderIsConfirmed` and `TestAMarkThatDiedWithItsLeaderLetsNoRowThrough`.
 
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
-being handed over or a link was still stalled, and chose a dead node five times running.
+being handed over or a link was still stalled, and chose a dead node five times running. It allowed a base shard one wait for a dead index shard, where the design has one for each of its leaders.
 
 **The long run.** Seeds 1 to 100,000 took 16 minutes on 14 threads of a busy machine: 325 simulated hours, 52 million calls, 861,000 faults,
-23,000 old disks and 700,000 snapshots. One schedule failed, the last bug in `bugs.md`. With its fix all 100,000 passed at adbb722,
-and the next 30,000 at b750681. All 26 planted bugs were caught, the slowest by seed 3,059.
+23,000 old disks and 700,000 snapshots. One schedule failed, on the suspended witness of `bugs.md`. With its fix all 100,000 passed at adbb722,
+and the next 30,000 at b750681. All 26 planted bugs were caught, the slowest by seed 3,059. [The last check](../docs/promises.md#the-last-check) has the runs with pledges.
 
 **What it does not cover.** Pebble, the transport, the real client, data races, torn writes, a full disk, clocks that run at different
 rates, and anything that needs many records or more than six nodes. Those are left to `ledgerline chaos` and the packages' own tests.

@@ -25,7 +25,19 @@ a few seconds, which got the merchant spread, for good.
 | In a burst, with `--no-spreading` | 1.05 and 1.09 |
 | In a burst, with spreading | 2.1 at first; 22 once spread pages were shared at intervals (2ba18f1); 2.4 at 186818e |
 
-The benchmark now reports both the paced pile and the burst, each against the goal. Since these runs, a burst of under 3 s that a shard keeps up with is no longer spread (`hot-values.md`). That was not measured here.
+The benchmark now reports both the paced pile and the burst, each against the goal. Since these runs, a burst of under 3 s that a shard keeps up with is no longer spread (`hot-values.md`). The runs below measure that.
+
+## On 32 cores
+
+`ledgerline bench churn --rate R` at 401eaaa, with 9 nodes, one run each ([raw](../bench/results/scenarios/)). These are also the 10-minute holds for `capacity`.
+
+| Operations a second | Login p99 | Slowest write's p99 | Refused | Last minute / first | CPU | The page behind closed orders: paced, burst |
+|---|--:|--:|--:|--:|--:|--:|
+| 70,000 | 16.3 ms | 62 ms | 0.34% | **2.7** | 209 µs | 1.06, 0.92 |
+ROW45
+
+70,000 holds for seconds, and for the first minute, but not for ten. The table grows tenfold meanwhile, and with it, we think, the cost of compactions and reads; we took no profile of the last minute.
+So what follows is true of a light load only.
 
 ## Storage is not the tail
 

@@ -20,6 +20,18 @@ The page's p99 was **26.9 ms, a miss**, where `list` had 9.3 over the whole run:
 An earlier run of 10 s had left the busiest shard at 6.1 times the mean. That was not settled: closes of the rows from before the spread go to the first bucket until there are none left.
 Moving those rows would not help, as the first bucket must delete each of them either way. A value with a long queue therefore stays lopsided for long, and should be declared beforehand.
 
+On the final code (401eaaa), 32 cores, one run each ([raw](../bench/results/scenarios/hot-and-overload.txt)):
+
+| `ledgerline bench hot` | Writes refused | Spread after | Visible within | Busiest shard / mean | The hot page's p99 |
+|---|--:|--:|--:|--:|--:|
+| `--runs off` | 47% | | 0.6 s | 20.9 | |
+| `--runs on` | 0.14% | 1.0 s | 0.4 s | 1.18 | 12.5 ms |
+| `--runs on --rate 60000` | 0.72% | 0.9 s | 0.6 s | 1.19 | 14.8 ms |
+| `--runs giant` | 2 writes | 1.2 s | 0.2 s | **2.62** (goal 2) | 12.6 ms |
+
+We did not find out why the giant merchant's run misses. A value is spread only when its shard is hot, so the merchants just below that stay whole,
+and we suspect them. Its pages with tokens had a p99 of 81 ms over the whole run, and 11 ms once settled.
+
 ## When to spread
 
 **Finding the value** takes eight counters for each shard (Misra and Gries), over half a second. Only new entries count, since a delete must go where its entry is.

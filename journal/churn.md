@@ -34,9 +34,9 @@ The benchmark now reports both the paced pile and the burst, each against the go
 | Operations a second | Login p99 | Slowest write's p99 | Refused | Last minute / first | CPU | The page behind closed orders: paced, burst |
 |---|--:|--:|--:|--:|--:|--:|
 | 70,000 | 16.3 ms | 62 ms | 0.34% | **2.7** | 209 µs | 1.06, 0.92 |
-ROW45
+| 45,000 | 3.5 ms | 14 ms | none | **1.7** (2.6 to 4.4 ms) | 229 µs | 0.91, 1.04 |
 
-70,000 holds for seconds, and for the first minute, but not for ten. The table grows tenfold meanwhile, and with it, we think, the cost of compactions and reads; we took no profile of the last minute.
+Both miss the goal of 1.5. 45,000 held the limits for ten minutes, and we tried nothing in between. 70,000 holds for seconds, and for the first minute, but not for ten. The table grows seven to ten times meanwhile, and with it, we think, the cost of compactions and reads; we took no profile of the last minute.
 So what follows is true of a light load only.
 
 ## Storage is not the tail

@@ -1140,8 +1140,11 @@ type DirectRequest struct {
 	Get            *GetRequest   `protobuf:"bytes,6,opt,name=get,proto3" json:"get,omitempty"`
 	Scan           *ScanRequest  `protobuf:"bytes,7,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query          *QueryRequest `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The client cannot reach the shard's leader, and this node is to ask in its
+	// place. A write must then have a request id.
+	Detour        bool `protobuf:"varint,9,opt,name=detour,proto3" json:"detour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectRequest) Reset() {
@@ -1228,6 +1231,13 @@ func (x *DirectRequest) GetQuery() *QueryRequest {
 		return x.Query
 	}
 	return nil
+}
+
+func (x *DirectRequest) GetDetour() bool {
+	if x != nil {
+		return x.Detour
+	}
+	return false
 }
 
 type DirectReplies struct {
@@ -1472,7 +1482,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\"J\n" +
 	"\x0eDirectRequests\x128\n" +
-	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\xc0\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\xd8\x02\n" +
 	"\rDirectRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1482,7 +1492,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05write\x18\x05 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12+\n" +
 	"\x03get\x18\x06 \x01(\v2\x19.ledgerline.v1.GetRequestR\x03get\x12.\n" +
 	"\x04scan\x18\a \x01(\v2\x1a.ledgerline.v1.ScanRequestR\x04scan\x121\n" +
-	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\"E\n" +
+	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x16\n" +
+	"\x06detour\x18\t \x01(\bR\x06detour\"E\n" +
 	"\rDirectReplies\x124\n" +
 	"\areplies\x18\x01 \x03(\v2\x1a.ledgerline.v1.DirectReplyR\areplies\"\x84\x02\n" +
 	"\vDirectReply\x12\x0e\n" +

@@ -45,7 +45,8 @@ type target struct {
 //
 // It keeps a try at the node that is believed to lead. If that node is suspect,
 // down or slow, it also takes turns with the shard's other calls to try the other
-// replicas, which serve it or say who leads. The first real answer ends it.
+// replicas, which serve it or say who leads. If they go on naming a node that the
+// client cannot reach, one of them asks in its place. The first real answer ends it.
 type call struct {
 	// These two outlive the call, in the pool.
 	events inbox
@@ -128,7 +129,7 @@ func (k *call) run(ctx context.Context, locate locator, retry bool) (*api.Direct
 		k.inDoubt = k.inDoubt || retry
 		now := time.Now()
 		belief := k.route.belief.Load()
-		if err := k.tryLeader(belief.leader, now); err != nil {
+		if err := k.tryLeader(belief, now); err != nil {
 			return nil, err
 		}
 		if !now.Before(k.deadline) || len(k.tries) == 0 && !now.Before(k.lastSend) {
@@ -186,12 +187,12 @@ func (k *call) tryAt(node uint32) int {
 }
 
 // tryLeader sends a try to the leader if one is due. An error ends the call.
-func (k *call) tryLeader(leader uint32, now time.Time) *api.Error {
-	if k.tryAt(leader) >= 0 || now.Before(k.restUntil) {
+func (k *call) tryLeader(belief *belief, now time.Time) *api.Error {
+	if k.tryAt(belief.leader) >= 0 || now.Before(k.restUntil) {
 		return nil
 	}
-	link := k.client.link(leader)
-	switch err := k.send(link, now); {
+	link := k.client.link(belief.leader)
+	switch err := k.send(link, belief.detours(now), now); {
 	case err == nil:
 	case k.client.crew.Life.Err() != nil:
 		return closedError()
@@ -212,7 +213,7 @@ func (k *call) tryOthers(leader uint32, n int, now time.Time) {
 			if node = memberAfter(k.shard, node); node == leader || k.tryAt(node) >= 0 {
 				continue
 			}
-			if link := k.client.link(node); link.suspect.Load() == suspects && k.send(link, now) == nil {
+			if link := k.client.link(node); link.suspect.Load() == suspects && k.send(link, false, now) == nil {
 				sent++
 			}
 		}
@@ -222,11 +223,11 @@ func (k *call) tryOthers(leader uint32, n int, now time.Time) {
 	}
 }
 
-func (k *call) send(link *link, now time.Time) error {
+func (k *call) send(link *link, detour bool, now time.Time) error {
 	if len(k.tries) == maxTries || !now.Before(k.lastSend) {
 		return errLinkDown
 	}
-	k.request.TimeoutMs = uint32(k.lastSend.Sub(now).Milliseconds()) + 1
+	k.request.TimeoutMs, k.request.Detour = uint32(k.lastSend.Sub(now).Milliseconds())+1, detour
 	if write := k.request.Write; write != nil {
 		write.Retry = k.uncertain()
 	}

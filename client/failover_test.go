@@ -247,3 +247,27 @@ func BenchmarkWrite(b *testing.B) {
 		}
 	})
 }
+
+func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
+	f := newFake(t)
+	f.frozen[1] = true // To this client only: the followers go on naming it.
+	f.answer = func(node uint32, req *api.DirectRequest) *api.DirectReply {
+		if req.Detour {
+			return served(node)
+		}
+		return ledBy(1)(node, req)
+	}
+	c := f.dial(Config{})
+	servedBy := func() uint64 {
+		reply, err := c.Write(t.Context(), put())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return reply.Version
+	}
+	if node := servedBy(); node == 1 {
+		t.Fatal("the leader was reached")
+	}
+	f.with(func() { f.frozen[1] = false })
+	f.await("the client goes straight to the leader again", func() bool { return servedBy() == 1 })
+}

@@ -77,8 +77,9 @@ type link struct {
 	watchdog *time.Timer
 	watching bool
 	// quietSince is when the node last spoke, or began to owe an answer.
-	quietSince time.Time
-	pinged     bool
+	quietSince   time.Time
+	pinged       bool
+	suspectSince time.Time
 }
 
 // connection is a connection with its own queue, so that a late flush cannot lose the next one's requests.
@@ -107,6 +108,14 @@ func (l *link) send(req *api.DirectRequest, events inbox, now time.Time) (uint64
 	if l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered {
 		return 0, errLinkFull
 	}
+	l.expect(now)
+	l.enqueue(req)
+	l.waiting[l.lastID] = events
+	return l.lastID, nil
+}
+
+// expect precedes whatever the node will owe an answer to.
+func (l *link) expect(now time.Time) {
 	if !l.owes() {
 		l.quietSince = now
 	}
@@ -114,9 +123,35 @@ func (l *link) send(req *api.DirectRequest, events inbox, now time.Time) (uint64
 		l.watching = true
 		l.watchdog.Reset(l.client.config.Silence / 2)
 	}
-	l.enqueue(req)
-	l.waiting[l.lastID] = events
-	return l.lastID, nil
+}
+
+// outOfReach reports whether the node has long been suspect. Calls then avoid it,
+// so it is pinged, or it could never clear itself.
+func (l *link) outOfReach(now time.Time) bool {
+	if !l.suspect.Load() {
+		return false
+	}
+	defer l.flush()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.suspectSince) < detourAfter {
+		return false
+	}
+	if !l.owes() && (l.hangUp != nil || l.dial(now)) {
+		l.expect(now)
+		l.pinged = true
+		l.enqueue(&api.DirectRequest{})
+	}
+	return true
+}
+
+// doubt makes the node suspect, and reports whether it was not before.
+func (l *link) doubt() bool {
+	if l.suspect.Swap(true) {
+		return false
+	}
+	l.suspectSince = time.Now()
+	return true
 }
 
 // withdraw forgets a try, which the node may serve all the same.
@@ -161,7 +196,7 @@ func (l *link) watch() {
 		l.enqueue(&api.DirectRequest{})
 	case quiet > hangUpAfter+l.client.config.Silence:
 		l.hangUp(errSilent)
-	case !l.suspect.Swap(true):
+	case l.doubt():
 		for _, events := range l.waiting {
 			events.nudge()
 		}
@@ -270,7 +305,7 @@ func (l *link) fail(node *api.Node, cause error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.suspect.Store(true)
+	l.doubt()
 	greeted := l.open.Swap(nil) != nil // Until then, no request is sent.
 	for _, events := range l.waiting {
 		events <- event{link: l, lost: err, received: greeted}

@@ -8,6 +8,13 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
+const (
+	// detourAfter is how long a leader must have been suspect, and still be named by
+	// a follower. One that is really gone has been replaced by then.
+	detourAfter = 400 * time.Millisecond
+	detourFor   = time.Second
+)
+
 // route is what the calls to one shard know together about its leader.
 //
 // When the leader is in doubt, thousands of calls may be waiting. If each asked
@@ -21,8 +28,15 @@ type route struct {
 
 type belief struct {
 	leader uint32
+	// On a detour that node is only the way to the real leader, whose link is broken.
+	broken      *link
+	detourUntil time.Time
 	// over is closed when another belief takes this one's place.
 	over chan struct{}
+}
+
+func (b *belief) detours(now time.Time) bool {
+	return b.broken != nil && b.broken.suspect.Load() && now.Before(b.detourUntil)
 }
 
 func (c *Client) route(shard *api.Shard) *route {
@@ -40,7 +54,19 @@ func (c *Client) route(shard *api.Shard) *route {
 
 // revise replaces a belief, unless another call has done so first.
 func (r *route) revise(old *belief, leader uint32) {
-	if old.leader != leader && r.belief.CompareAndSwap(old, &belief{leader: leader, over: make(chan struct{})}) {
+	if old.leader != leader {
+		r.replace(old, &belief{leader: leader})
+	}
+}
+
+// detour sends the shard's calls by way of a replica for a while. After that
+// the replica names the leader again, which may be within reach by then.
+func (r *route) detour(old *belief, via uint32, broken *link, now time.Time) {
+	r.replace(old, &belief{leader: via, broken: broken, detourUntil: now.Add(detourFor)})
+}
+
+func (r *route) replace(old, next *belief) {
+	if next.over = make(chan struct{}); r.belief.CompareAndSwap(old, next) {
 		close(old.over)
 	}
 }

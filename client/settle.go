@@ -74,14 +74,17 @@ func (k *call) redirect(belief *belief, from uint32, err *api.Error) {
 		k.client.suspectCatalog(now)
 	}
 	known := hint != from && k.view.Node(hint) != nil
+	// A follower that is slow to notice a failover must not talk us back to the lost node.
+	beliefFails := from == belief.leader || k.client.link(belief.leader).suspect.Load()
 	switch {
-	case from == belief.leader && known:
+	case known && beliefFails && k.client.link(hint).outOfReach(now):
+		if from != belief.leader || !belief.detours(now) { // Or else this try is older than the detour.
+			k.route.detour(belief, from, k.client.link(hint), now)
+		}
+	case known && hint != belief.leader && (beliefFails || !k.client.link(hint).suspect.Load()):
 		k.route.revise(belief, hint)
 	case from == belief.leader:
 		k.route.revise(belief, memberAfter(k.shard, from))
-	case known && hint != belief.leader && (!k.client.link(hint).suspect.Load() || k.client.link(belief.leader).suspect.Load()):
-		// A follower that is slow to notice a failover must not talk us back to the lost node.
-		k.route.revise(belief, hint)
 	default:
 		return
 	}

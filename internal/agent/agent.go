@@ -23,6 +23,7 @@ const (
 	retryAfter = 250 * time.Millisecond
 	// saveInterval spares the disk while the catalog changes quickly.
 	saveInterval = 250 * time.Millisecond
+	maxStrangers = 8
 )
 
 // Config says which node an agent speaks for.
@@ -51,6 +52,8 @@ type agent struct {
 	// A heartbeat goes at `due`, or as soon after `earliest` as there is news.
 	due, earliest time.Duration
 	poked         bool
+	// strangers are the nodes last met that the view did not list.
+	strangers []uint32
 
 	saved    uint64
 	saving   bool
@@ -77,13 +80,23 @@ func (a *agent) Serve(r *shard.Request) {
 	}
 }
 
+func (a *agent) Met(node uint32) {
+	if !slices.Contains(a.strangers, node) {
+		a.strangers = append(a.strangers[max(len(a.strangers)+1-maxStrangers, 0):], node)
+	}
+}
+
 // askAround asks some other node for a newer copy. The catalog may be down just
 // because this node, by its old copy, looks for its replicas in the wrong places.
+// The copy can be so old that none of its nodes is left, so the strangers are asked too.
 func (a *agent) askAround() {
 	view := a.env.View()
 	nodes := view.Nodes()
 	read := &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: view.Version}}
 	a.tell(nodes[a.env.Rand().IntN(len(nodes))].Id, &wire.CatalogRequest{Op: read})
+	for _, node := range a.strangers {
+		a.tell(node, &wire.CatalogRequest{Op: read})
+	}
 }
 
 func (a *agent) tell(node uint32, request *wire.CatalogRequest) {
@@ -148,6 +161,7 @@ func (a *agent) learn(delta *api.Delta) {
 		return
 	}
 	a.env.SetView(view)
+	a.strangers = slices.DeleteFunc(a.strangers, func(node uint32) bool { return view.Node(node) != nil })
 	if self := view.Node(a.Node.Id); a.Expelled != nil && (self == nil || self.State == api.Node_REPLACED) {
 		a.Expelled()
 		a.Expelled = nil

@@ -186,6 +186,9 @@ func (h *Host) Replaced(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.Replaced, h.cfg.Clock.Now()) })
 }
 
+// Met says that a node which the view does not list can be reached.
+func (h *Host) Met(node uint32) { h.keeper.lane.Post(func() { h.keeper.agent.Met(node) }) }
+
 // GiveUp passes on an operator's word that no replica need wait for a node any more.
 func (h *Host) GiveUp(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.GivenUp, h.cfg.Clock.Now()) })

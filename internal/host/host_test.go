@@ -36,6 +36,7 @@ type idle struct{ shard.Machine }
 func (idle) State() []byte                         { return nil }
 func (idle) Follow(shard.Env, *shard.Request) bool { return false }
 func (idle) Serve(*shard.Request)                  {}
+func (idle) Met(uint32)                            {}
 func (idle) Tick()                                 {}
 
 func newSite(t *testing.T) *site {

@@ -128,15 +128,11 @@ func (p *port) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) 
 func (p *port) receive(from uint32, e *wire.Envelope) {
 	switch {
 	case e.Onward != 0:
-		p.host.keeper.courier.Hold(from, e)
+		p.host.keeper.courier.Take(p, from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
-	case e.Tenure != nil:
-		p.router.Unconfirmed(from, e.Call, e.Tenure, e.GetReply())
-	case e.GetReply() != nil:
-		p.router.Replied(cmp.Or(e.Origin, from), e.Call, e.GetReply())
 	case e.Call != 0:
-		p.router.Attested(e.Call, e.GetConfirm())
+		p.router.Receive(from, e)
 	default:
 		p.other(from, e)
 	}

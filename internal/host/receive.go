@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -36,13 +37,37 @@ func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
 	w.admission.open.Add(1)
 	serve := func() {
 		w.lane.Foreground()
-		w.replicas.Serve(id, r)
+		if req.Detour {
+			w.askFor(id, r)
+		} else {
+			w.replicas.Serve(id, r)
+		}
 	}
 	if isLookup(req) {
 		w.lane.Hurry(serve)
 	} else {
 		w.lane.Post(serve)
 	}
+}
+
+// askFor asks a shard's leader in the place of a client that cannot reach it. The
+// request may arrive there many times, so only a logged result settles a write.
+func (w *worker) askFor(id uint32, r *shard.Request) {
+	req := &wire.Request{CatalogVersion: r.CatalogVersion, Op: r.Op}
+	write := req.GetWrite()
+	if write != nil {
+		if len(write.RequestId) == 0 {
+			r.Fail(api.Errorf(api.Error_INVALID, "a write needs a request id to take a detour"))
+			return
+		}
+		write.Retry = true
+	}
+	w.router.Call(id, id, req, r.Deadline-w.lane.Now(), func(reply *wire.Reply) {
+		if err := reply.Error; write != nil && err != nil && !err.Logged {
+			reply = &wire.Reply{Error: err.InDoubt()}
+		}
+		r.Reply(reply)
+	})
 }
 
 // Receive takes a frame from a peer, and keeps it.

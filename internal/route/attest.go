@@ -44,17 +44,17 @@ func (r *Router) attest(c *call, leader uint32) {
 	}
 }
 
-// Attested takes a follower's answer.
-func (r *Router) Attested(id uint64, answer *wire.Confirm) {
-	if c := r.open[id]; c != nil && c.attestation != nil {
+// attested takes a follower's answer.
+func (r *Router) attested(c *call, answer *wire.Confirm) {
+	if c.attestation != nil {
 		c.attestation.answers = append(c.attestation.answers, answer)
 		r.weigh(c)
 	}
 }
 
-// Unconfirmed takes a leader's unconfirmed reply.
-func (r *Router) Unconfirmed(from uint32, id uint64, tenure *wire.Tenure, reply *wire.Reply) {
-	if c := r.open[id]; c != nil && c.attestation != nil && from == c.target {
+// unconfirmed takes a leader's unconfirmed reply.
+func (r *Router) unconfirmed(c *call, from uint32, tenure *wire.Tenure, reply *wire.Reply) {
+	if c.attestation != nil && from == c.target {
 		c.attestation.tenure, c.attestation.reply = tenure, reply
 		r.weigh(c)
 	}

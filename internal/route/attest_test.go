@@ -13,7 +13,7 @@ const term = 5
 // newReader has begun a read, of a shard whose nodes are its neighbours.
 func newReader(t *testing.T) *caller {
 	c := newCaller(t)
-	c.Replied(1, c.id, &wire.Reply{})
+	c.repliedBy(1, &wire.Reply{})
 	c.replies = nil
 	for node := range uint32(3) {
 		c.peers[node+1] = liveness.Peer{Watched: true}
@@ -29,11 +29,11 @@ func (c *caller) read() {
 }
 
 func (c *caller) answeredBy(node uint32, followers ...uint64) {
-	c.Unconfirmed(node, c.id, &wire.Tenure{Term: term, Followers: followers}, &wire.Reply{})
+	c.Receive(node, &wire.Envelope{Call: c.id, Tenure: &wire.Tenure{Term: term, Followers: followers}, Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}})
 }
 
 func (c *caller) attestedBy(replica, current uint64) {
-	c.Attested(c.id, &wire.Confirm{From: replica, Ack: true, Current: current})
+	c.Receive(2, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: replica, Ack: true, Current: current}}})
 }
 
 func (c *caller) hasReplies(want int) {
@@ -85,7 +85,7 @@ func TestAnAnswerToAnEarlierCallDoesNotCount(t *testing.T) {
 	c := newReader(t)
 	earlier := c.id
 	c.read()
-	c.Attested(earlier, &wire.Confirm{From: 2, Ack: true, Current: term})
+	c.Receive(2, &wire.Envelope{Call: earlier, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: 2, Ack: true, Current: term}}})
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
 }
@@ -101,7 +101,7 @@ func TestALeaderWhoseTenureIsNotBorneOutMustConfirmItself(t *testing.T) {
 	}
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
-	c.Replied(1, c.id, &wire.Reply{})
+	c.repliedBy(1, &wire.Reply{})
 	c.hasReplies(1)
 }
 

@@ -44,16 +44,21 @@ func (r *Router) carry(c *call) bool {
 	if view := r.node.View(); view != r.view {
 		r.view, r.bySquad = view, view.Couriers(r.above)
 	}
-	if r.bySquad == nil || r.lane.Now() >= r.linkedUntil[c.target] {
+	if r.bySquad == nil || r.lane.Now() >= r.linkedUntil[c.target] || r.via(c.target) != 0 {
 		return false
 	}
-	courier, e := r.bySquad[topology.Squad(c.target)], c.envelope
+	courier := r.bySquad[topology.Squad(c.target)]
 	if r.node.Peer(courier).Down {
 		return false
 	}
 	c.asked, c.carried = c.target, true
-	r.node.Send(courier, &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body, Onward: c.target})
+	r.node.Send(courier, onward(c.envelope, c.target))
 	return true
+}
+
+// onward returns a copy of an envelope that its receiver is to pass on.
+func onward(e *wire.Envelope, to uint32) *wire.Envelope {
+	return &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body, Onward: to}
 }
 
 func (r *Router) noteLink(node uint32) {
@@ -67,20 +72,26 @@ func WayBack(from uint32, request, answer *wire.Envelope) uint32 {
 	if request.Origin == 0 {
 		return from
 	}
-	if reply := answer.GetReply(); reply.Error != nil || reply.SizeVT() > maxCarriedReplyBytes {
+	if reply := answer.GetReply(); !request.Detour && (reply.Error != nil || reply.SizeVT() > maxCarriedReplyBytes) {
 		return request.Origin
 	}
-	answer.Onward = request.Origin
+	answer.Onward, answer.Detour = request.Origin, request.Detour
 	return from
 }
 
 // Courier is the side of the node in the middle. The zero Courier is ready.
 type Courier struct{ held []*wire.Envelope }
 
-// Hold keeps an envelope that is for another node, unless too many are held.
-func (r *Courier) Hold(from uint32, e *wire.Envelope) {
-	if len(r.held) < maxHeld {
-		r.held = append(r.held, &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body, Onward: e.Onward, Origin: from})
+// Take takes an envelope that is for another node. One on a detour goes on at once.
+// Any other is held, unless too many are.
+func (r *Courier) Take(node Node, from uint32, e *wire.Envelope) {
+	next := onward(e, e.Onward)
+	next.Origin, next.Detour = from, e.Detour
+	if e.Detour {
+		next.Onward = 0
+		node.Send(e.Onward, next)
+	} else if len(r.held) < maxHeld {
+		r.held = append(r.held, next)
 	}
 }
 

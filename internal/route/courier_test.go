@@ -14,14 +14,14 @@ const courierOfLeader = 5
 // newLargeCaller has refreshed its shard once, directly.
 func newLargeCaller(t *testing.T) *caller {
 	c, more := newCaller(t), &api.Delta{Since: 1, Version: 2}
-	c.Replied(1, c.id, &wire.Reply{})
+	c.repliedBy(1, &wire.Reply{})
 	for id := range uint32(6) {
 		more.Nodes = append(more.Nodes, &api.Node{Id: id + 1, State: api.Node_ACTIVE})
 	}
 	c.view = c.view.Apply(more)
 	c.refresh()
 	c.hasAsked(1)
-	c.Replied(1, c.id, &wire.Reply{})
+	c.repliedBy(1, &wire.Reply{})
 	return c
 }
 
@@ -36,7 +36,7 @@ func TestARoutineFetchAndItsReplyGoThroughTheCourier(t *testing.T) {
 	c.hasAsked(courierOfLeader)
 
 	var courier Courier
-	courier.Hold(self, c.last)
+	courier.Take(c, self, c.last)
 	courier.PassOn(c)
 	c.hasAsked(1)
 

@@ -1,11 +1,13 @@
 // Package route gets a request from one shard to another shard's leader.
 //
-// It remembers who led each shard, follows hints, and asks the other replicas
-// when a leader is slow, so its callers never deal with failovers. In return
-// their requests must be safe to receive more than once.
+// It remembers who led each shard, follows hints, asks the other replicas when
+// a leader is slow, and goes round a broken link, so its callers never deal with
+// failovers. In return their requests must be safe to receive more than once.
 package route
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,18 +47,20 @@ type Router struct {
 	open    map[uint64]*call
 	order   []*call // open calls and some finished ones, oldest first
 	lastID  uint64
-	doubted []*call // scratch
+	doubted []*call           // scratch
+	detours map[uint32]detour // by the node that each leads to
 	couriers
 }
 
 type call struct {
-	envelope *wire.Envelope
-	deadline time.Duration
-	done     func(*wire.Reply) // nil once finished
+	envelope        *wire.Envelope
+	began, deadline time.Duration
+	done            func(*wire.Reply) // nil once finished
 
 	target uint32 // the supposed leader, or 0 if it has refused
 	sentAt time.Duration
 	asked  uint32 // the node last sent to
+	via    uint32 // the detour by which that also went, or 0
 	hints  int
 	// carried is set while the first try is on its way through a courier.
 	carried bool
@@ -69,7 +73,7 @@ func New(l *lane.Lane, node Node, courierAbove int) *Router {
 	// Ids start at random, so that no reply meant for an earlier run is taken.
 	return &Router{
 		lane: l, node: node, leaders: map[uint32]uint32{}, open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8,
-		couriers: couriers{above: courierAbove, linkedUntil: map[uint32]time.Duration{}},
+		detours: map[uint32]detour{}, couriers: couriers{above: courierAbove, linkedUntil: map[uint32]time.Duration{}},
 	}
 }
 
@@ -80,6 +84,7 @@ func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration,
 	r.lastID++
 	c := &call{
 		envelope: &wire.Envelope{ToShard: to, FromShard: from, Call: r.lastID, Body: &wire.Envelope_Request{Request: req}},
+		began:    r.lane.Now(),
 		deadline: r.lane.Now() + timeout,
 		done:     done,
 	}
@@ -90,7 +95,7 @@ func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration,
 	if !known {
 		leader = r.node.View().Shard(to).GetPreferredLeader()
 	}
-	if leader == 0 || r.node.Peer(leader).Down {
+	if leader == 0 || r.unreachable(leader) {
 		leader = r.nextMember(to, leader)
 	}
 	if req.GetRead() != nil {
@@ -102,12 +107,22 @@ func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration,
 	}
 }
 
-// Replied takes a reply from a node.
-func (r *Router) Replied(from uint32, id uint64, reply *wire.Reply) {
-	c := r.open[id]
-	if c == nil {
-		return
+// Receive takes an envelope that answers a call.
+func (r *Router) Receive(from uint32, e *wire.Envelope) {
+	from = cmp.Or(e.Origin, from)
+	r.noteWay(from, e)
+	switch c := r.open[e.Call]; {
+	case c == nil:
+	case e.Tenure != nil:
+		r.unconfirmed(c, from, e.Tenure, e.GetReply())
+	case e.GetReply() != nil:
+		r.replied(c, from, e.GetReply())
+	default:
+		r.attested(c, e.GetConfirm())
 	}
+}
+
+func (r *Router) replied(c *call, from uint32, reply *wire.Reply) {
 	shard := c.envelope.ToShard
 	code := reply.Error.GetCode()
 	if code != api.Error_NOT_LEADER && code != api.Error_OUTCOME_UNKNOWN {
@@ -124,7 +139,7 @@ func (r *Router) Replied(from uint32, id uint64, reply *wire.Reply) {
 		c.target = 0
 	}
 	hint := reply.Error.Leader
-	if hint == 0 || hint == c.target || r.node.Peer(hint).Down {
+	if hint == 0 || !r.considerDetour(c, from, hint) && (hint == c.target || r.unreachable(hint)) {
 		return // Tick tries again.
 	}
 	if c.hints++; c.hints <= eagerHints {
@@ -166,6 +181,7 @@ func (r *Router) Tick() {
 	}
 	r.order = slices.DeleteFunc(r.order, func(c *call) bool { return c.done == nil })
 	r.askOthers()
+	maps.DeleteFunc(r.detours, func(_ uint32, d detour) bool { return now >= d.until })
 }
 
 // askOthers draws its calls at random, so that a shard that stays silent holds up no other.
@@ -218,6 +234,7 @@ func (r *Router) send(c *call, node uint32) {
 		c.asked, c.carried = node, false
 		r.noteLink(node)
 		r.node.Send(node, c.envelope)
+		r.sendRound(c, node)
 	}
 }
 

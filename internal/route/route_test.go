@@ -54,8 +54,12 @@ func (c *caller) tickAt(now time.Duration) {
 	c.Tick()
 }
 
+func (c *caller) repliedBy(node uint32, reply *wire.Reply) {
+	c.Receive(node, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Reply{Reply: reply}})
+}
+
 func (c *caller) refusedBy(node, hint uint32) {
-	c.Replied(node, c.id, &wire.Reply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}})
+	c.repliedBy(node, &wire.Reply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}})
 }
 
 func (c *caller) hasAsked(want ...uint32) {
@@ -70,14 +74,14 @@ func TestAHintIsFollowedAndTheLeaderRemembered(t *testing.T) {
 	c := newCaller(t)
 	c.refusedBy(1, 3)
 	c.hasAsked(3)
-	c.Replied(3, c.id, &wire.Reply{})
+	c.repliedBy(3, &wire.Reply{})
 	c.call()
 	c.hasAsked(3)
 }
 
 func TestAFollowerThatAnswersIsNotTakenForTheLeader(t *testing.T) {
 	c := newCaller(t)
-	c.Replied(2, c.id, &wire.Reply{Follower: true})
+	c.repliedBy(2, &wire.Reply{Follower: true})
 	c.call()
 	c.hasAsked(1)
 }
@@ -120,7 +124,7 @@ func TestOthersAreAskedOnlyIfTheSilentNodesHealthIsUnknown(t *testing.T) {
 func TestACallEndsOnceAndLeavesNothing(t *testing.T) {
 	c := newCaller(t)
 	c.tickAt(time.Second)
-	c.Replied(1, c.id, &wire.Reply{})
+	c.repliedBy(1, &wire.Reply{})
 	c.tickAt(2 * time.Second)
 	if len(c.replies) != 1 || c.replies[0].Error.GetCode() != api.Error_UNAVAILABLE || len(c.open)+len(c.order) > 0 {
 		t.Errorf("replies %v, with %d calls left", c.replies, len(c.open)+len(c.order))

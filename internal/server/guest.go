@@ -108,7 +108,7 @@ func (g *guest) put(reply *api.DirectReply) {
 
 // shardRequest returns what a client asks of a shard. For a ping, that is nothing.
 func shardRequest(d *api.DirectRequest) (*wire.Request, *api.Error) {
-	req := &wire.Request{CatalogVersion: d.CatalogVersion, TimeoutMs: d.TimeoutMs}
+	req := &wire.Request{CatalogVersion: d.CatalogVersion, TimeoutMs: d.TimeoutMs, Detour: d.Detour}
 	ops := 0
 	if d.Write != nil {
 		req.Op, ops = &wire.Request_Write{Write: d.Write}, ops+1

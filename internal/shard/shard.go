@@ -105,6 +105,8 @@ type Address struct{ Node, Shard uint32 }
 type Agent interface {
 	Serve(*Request)
 	Tick()
+	// Met is told of a node that can be reached, though the view does not list it.
+	Met(node uint32)
 }
 
 // AgentEnv is an Env for an agent.

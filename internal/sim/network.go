@@ -53,6 +53,9 @@ func (p *process) Send(node uint32, frame []byte) {
 	case l.cut > 0, l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
 		p.later(p.latency(), func() { p.host.Replaced(node) })
+		if q != nil && p.host.View().Node(q.node) == nil {
+			p.later(p.latency(), func() { p.host.Met(q.node) })
+		}
 	case q == nil:
 		p.later(p.latency(), func() { p.host.Disconnected(node) })
 	default:

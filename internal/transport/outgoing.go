@@ -158,6 +158,9 @@ func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
 		return err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()
+	if cluster == self.Cluster && found.GetId() != p.id && p.t.host.View().Node(found.GetId()) == nil {
+		p.t.Learn(found)
+	}
 	switch {
 	case cluster != 0 && cluster != self.Cluster:
 		return fmt.Errorf("%s belongs to another cluster", node.Address)

@@ -71,7 +71,11 @@ func (p *peer) flush() {
 func (p *peer) listed() *api.Node { return p.t.host.View().Node(p.id) }
 
 func (p *peer) learn(node *api.Node) {
-	p.learned.Store(&sighting{node: node, listed: p.listed().GetAddress()})
+	listed := p.listed()
+	p.learned.Store(&sighting{node: node, listed: listed.GetAddress()})
+	if listed == nil {
+		p.t.host.Met(p.id)
+	}
 	select {
 	case p.greeted <- struct{}{}:
 	default:

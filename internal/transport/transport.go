@@ -33,6 +33,8 @@ type Host interface {
 	Receive(from uint32, frame []byte) error
 	Disconnected(node uint32)
 	Replaced(node uint32)
+	// Met is told of a node of this cluster that the view does not list.
+	Met(node uint32)
 }
 
 // Transport is one node's end of all its connections.

@@ -39,6 +39,7 @@ type end struct {
 func (e *end) View() *topology.View { return e.view.Load() }
 func (e *end) Disconnected(uint32)  { e.disconnected.Add(1) }
 func (e *end) Replaced(uint32)      { e.givenUp.Add(1) }
+func (e *end) Met(uint32)           {}
 
 func (e *end) Receive(_ uint32, frame []byte) error {
 	e.mu.Lock()

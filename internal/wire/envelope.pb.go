@@ -83,6 +83,8 @@ type Envelope struct {
 	Onward uint32 `protobuf:"varint,30,opt,name=onward,proto3" json:"onward,omitempty"`
 	// From a courier: the node that sent it.
 	Origin uint32 `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
+	// With either: there is no direct way, so it is passed on at once, and answered by the same way.
+	Detour bool `protobuf:"varint,32,opt,name=detour,proto3" json:"detour,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -177,6 +179,13 @@ func (x *Envelope) GetOrigin() uint32 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Envelope) GetDetour() bool {
+	if x != nil {
+		return x.Detour
+	}
+	return false
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -347,6 +356,8 @@ type Request struct {
 	// not know the shard, answers NOT_LEADER instead of SHARD_GONE.
 	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	TimeoutMs      uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// From a client: see DirectRequest.
+	Detour bool `protobuf:"varint,30,opt,name=detour,proto3" json:"detour,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Write
@@ -413,6 +424,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *Request) GetDetour() bool {
+	if x != nil {
+		return x.Detour
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1018,7 +1036,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xa3\x06\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xbb\x06\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -1027,7 +1045,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\battested\x18\r \x01(\bR\battested\x12/\n" +
 	"\x06tenure\x18\x0e \x01(\v2\x17.ledgerline.wire.TenureR\x06tenure\x12\x16\n" +
 	"\x06onward\x18\x1e \x01(\rR\x06onward\x12\x16\n" +
-	"\x06origin\x18\x1f \x01(\rR\x06origin\x122\n" +
+	"\x06origin\x18\x1f \x01(\rR\x06origin\x12\x16\n" +
+	"\x06detour\x18  \x01(\bR\x06detour\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x124\n" +
 	"\aconfirm\x18\x05 \x01(\v2\x18.ledgerline.wire.ConfirmH\x00R\aconfirm\x124\n" +
 	"\arequest\x18\x06 \x01(\v2\x18.ledgerline.wire.RequestH\x00R\arequest\x12.\n" +
@@ -1042,11 +1061,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12>\n" +
 	"\vpledge_step\x18\x0f \x01(\v2\x1b.ledgerline.wire.PledgeStepH\x00R\n" +
 	"pledgeStepB\x06\n" +
-	"\x04body\"\xb3\a\n" +
+	"\x04body\"\xcb\a\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x123\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x16\n" +
+	"\x06detour\x18\x1e \x01(\bR\x06detour\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
 	"\x03get\x18\x04 \x01(\v2\x19.ledgerline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +

@@ -25,6 +25,11 @@ func (r *replica) apply(m *raftpb.Message) {
 		if r.set.Applying != nil {
 			r.set.Applying(r.shard, r.id, e)
 		}
+		if r.term != nil {
+			for _, tl := range r.term.tails {
+				tl.add(e)
+			}
+		}
 		if e.GetTerm() != r.applied.Term {
 			r.machine.Begin(e.GetTerm())
 		}

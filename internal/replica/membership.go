@@ -126,7 +126,8 @@ func (t *term) move(now time.Duration) {
 		}
 		return
 	}
-	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && t.settled(next.Node, now) {
+	// A new leader would have to begin a snapshot again.
+	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && t.settled(next.Node, now) && len(t.transfers) == 0 {
 		t.handOver(now, next)
 	}
 }

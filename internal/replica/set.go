@@ -17,6 +17,7 @@
 //	serve.go       requests, their deadlines, and who answers them
 //	warm.go        keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind
+//	tail.go        keeping the entries that follow a snapshot, until that replica has them
 //	membership.go  moving replicas and leadership to where the catalog wants them
 package replica
 

@@ -31,6 +31,7 @@ const (
 type transfer struct {
 	id, to   uint64
 	snapshot kv.Snapshot
+	tail     *tail
 	next     []byte              // the first key not yet read
 	chunk    *wire.SnapshotChunk // sent, and not yet acknowledged
 	ahead    *wire.SnapshotChunk // read meanwhile
@@ -56,15 +57,14 @@ func describe(a *wire.Applied) *raftpb.Snapshot {
 }
 
 // NeedsLog reports whether a live follower has yet to be sent an entry in the log's
-// segments up to this one. Were they dropped it would need a snapshot, and one
-// that takes longer than the log lasts would be followed by another, for ever.
+// segments up to this one. Were they dropped it would need a snapshot, unless it has a tail.
 func (s *Set) NeedsLog(segment uint64) (needed bool) {
 	for _, r := range s.replicas {
 		if r.term == nil {
 			continue
 		}
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			needed = needed || r.term.alive(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
+			needed = needed || r.term.alive(id) && !r.term.tailFor(id).fits() && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
 		})
 	}
 	return needed
@@ -72,8 +72,11 @@ func (s *Set) NeedsLog(segment uint64) (needed bool) {
 
 func (t *term) sendSnapshot(to uint64) {
 	r := t.r
+	if old := t.transferTo(to); old != nil {
+		t.endTransfer(old)
+	}
 	r.commit()
-	tr := &transfer{id: t.Rand().Uint64(), to: to, snapshot: r.space.Snapshot(), ackedAt: t.Now()}
+	tr := &transfer{id: t.Rand().Uint64(), to: to, snapshot: r.space.Snapshot(), tail: t.beginTail(to), ackedAt: t.Now()}
 	t.transfers = append(t.transfers, tr)
 	r.set.transfers++
 	t.readChunk(tr)
@@ -83,8 +86,8 @@ func (t *term) readChunk(tr *transfer) {
 	chunk := &wire.SnapshotChunk{From: t.r.id, To: tr.to, Term: t.number, Transfer: tr.id, Sequence: tr.sequence, Last: true}
 	tr.reading = true
 	tr.sequence++
+	size := 0
 	t.r.set.Lane.Offload(func() {
-		size := 0
 		tr.snapshot.Scan(tr.next, nil, false, func(key, value []byte) bool {
 			if size >= t.r.set.ChunkBytes {
 				tr.next, chunk.Last = bytes.Clone(key), false
@@ -100,6 +103,7 @@ func (t *term) readChunk(tr *transfer) {
 			return
 		}
 		tr.ahead = chunk
+		tr.tail.room += tailBytesPerByteSent * uint64(size)
 		t.sendNext(tr)
 	})
 }
@@ -143,9 +147,17 @@ func (t *term) chunkAcked(ack *wire.SnapshotAck) {
 	}
 }
 
+func (t *term) transferTo(id uint64) *transfer {
+	if at := slices.IndexFunc(t.transfers, func(tr *transfer) bool { return tr.to == id }); at >= 0 {
+		return t.transfers[at]
+	}
+	return nil
+}
+
+// tickTransfers sits out a short silence, which a long transfer is likely to meet.
 func (t *term) tickTransfers(now time.Duration) {
 	for _, tr := range slices.Clone(t.transfers) {
-		if now-tr.ackedAt > chunkTimeout || !t.alive(tr.to) {
+		if now-tr.ackedAt > chunkTimeout || t.r.ignores(tr.to) {
 			t.finishTransfer(tr, raft.SnapshotFailure)
 		} else if tr.chunk != nil && now-tr.sentAt > chunkTimeout/20 {
 			t.sendChunk(tr)
@@ -156,7 +168,9 @@ func (t *term) tickTransfers(now time.Duration) {
 func (t *term) finishTransfer(tr *transfer, status raft.SnapshotStatus) {
 	t.r.raft.ReportSnapshot(tr.to, status)
 	t.r.touch()
-	t.endTransfer(tr)
+	if t.endTransfer(tr); status == raft.SnapshotFailure {
+		t.endTail(tr.tail)
+	}
 }
 
 func (t *term) endTransfer(tr *transfer) {

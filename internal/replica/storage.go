@@ -59,7 +59,7 @@ func (r *replica) deliver(messages []*raftpb.Message) {
 	}
 }
 
-// storage shows a replica's log and state to Raft.
+// storage shows a replica's log, with its tails, and its state to Raft.
 type storage struct{ *replica }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -70,6 +70,9 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if tl := s.longestTail(); tl != nil && lo > tl.base && lo < s.log.FirstIndex() {
+		return tl.entries(lo, min(hi, s.log.FirstIndex()), maxSize), nil
+	}
 	entries, err := s.log.Entries(lo, hi, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		s.set.Fatal(err)
@@ -77,9 +80,21 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-func (s storage) Term(i uint64) (uint64, error) { return s.log.Term(i) }
-func (s storage) LastIndex() (uint64, error)    { return s.log.LastIndex(), nil }
-func (s storage) FirstIndex() (uint64, error)   { return s.log.FirstIndex(), nil }
+func (s storage) Term(i uint64) (uint64, error) {
+	if tl := s.longestTail(); tl != nil && i >= tl.base && i+1 < s.log.FirstIndex() {
+		return tl.term(i), nil
+	}
+	return s.log.Term(i)
+}
+
+func (s storage) FirstIndex() (uint64, error) {
+	if tl := s.longestTail(); tl != nil {
+		return tl.base + 1, nil
+	}
+	return s.log.FirstIndex(), nil
+}
+
+func (s storage) LastIndex() (uint64, error) { return s.log.LastIndex(), nil }
 
 // Snapshot only tells Raft that one can be had. sendSnapshot makes it.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {

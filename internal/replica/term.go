@@ -49,6 +49,7 @@ type term struct {
 	confirms  confirms
 	followers map[uint64]*follower
 	transfers []*transfer
+	tails     []*tail
 	jobs      []*func() // finishes the background jobs that are running
 
 	heartbeatAt time.Duration
@@ -82,6 +83,9 @@ func (r *replica) endTerm() {
 	r.term = nil
 	for _, tr := range slices.Clone(t.transfers) {
 		t.endTransfer(tr)
+	}
+	for _, tl := range slices.Clone(t.tails) {
+		t.endTail(tl)
 	}
 	for _, finish := range t.jobs {
 		(*finish)()
@@ -242,6 +246,7 @@ func (t *term) tick(now time.Duration) {
 		r.flush()
 	}
 	t.tickTransfers(now) // The term's first commit may itself wait for one.
+	t.tickTails(now)
 	if t.leader != nil && t.current() {
 		t.tickConfirm(now)
 		t.move(now)

@@ -17,6 +17,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/chaos/workload"
@@ -43,6 +44,8 @@ type Config struct {
 	Failpoints bool
 	// Faults names those to draw from; by default, all.
 	Faults []string
+	// ProxyClients lets the Go clients' links be cut. Run sets it if a fault needs it.
+	ProxyClients bool
 	// Out is told what happens.
 	Out io.Writer
 }
@@ -53,6 +56,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	cfg.ProxyClients = slices.ContainsFunc(faults, cutsClients)
 	done := 0
 	err = play(ctx, cfg, mixDemands, func(lab *Lab) error {
 		load, stop := context.WithCancel(ctx)

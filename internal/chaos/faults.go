@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
+// New faults go at the end, so that a seed draws what it once did if the older ones are named.
 var faults = []fault{
 	{"kill-leader", 3, func(n *nemesis) (string, func()) { return n.kill(n.leader()) }},
 	{"kill-majority", 1, func(n *nemesis) (string, func()) { return n.kill(n.some(n.Size()/2 + 1)...) }},
@@ -32,6 +33,9 @@ var faults = []fault{
 	{"add-node", 1, (*nemesis).addNode},
 	{"failpoint-fall-off", 1, (*nemesis).fallOff},
 	{"failpoint", 8, (*nemesis).failpoint},
+	{"cut-clients", 3, (*nemesis).cutClients},
+	{"cut-pair", 3, (*nemesis).cutPair},
+	{"ragged-heal", 2, (*nemesis).raggedHeal},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/chaos/workload"
 	"github.com/ledgerline/ledgerline/internal/history"
 	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/transport"
 )
 
 // awayAfter is short, so that the longer faults have replicas rebuilt elsewhere.
@@ -57,6 +58,13 @@ func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *La
 	}
 	cfg.Workload.Addresses = lab.Cluster.Addresses()
 	lab.Network.SetAddresses(cfg.Workload.Addresses)
+	if cfg.ProxyClients {
+		proxy, err := lab.Network.Proxy(network.Clients)
+		if err != nil {
+			return nil, err
+		}
+		cfg.Workload.Dialer = (&transport.Dialer{Proxy: proxy}).Dial
+	}
 	if lab.Workload, err = workload.Start(ctx, cfg.Workload, recorder, history.Clock()); err != nil {
 		return nil, err
 	}

@@ -2,8 +2,8 @@
 // outgoing connections, so that links between nodes can be cut, slowed and reset.
 //
 // A cut link holds its bytes back, as TCP does, and nobody is told. When it
-// heals they all arrive, late. Clients do not go through the proxies, so a node
-// that is cut off from its peers still gets requests.
+// heals they all arrive, late. Clients may have a proxy too, but it has rules of
+// its own, so a node that is cut off from its peers still gets requests.
 package network
 
 import (
@@ -22,6 +22,9 @@ const (
 	maxChunks = 256
 )
 
+// Clients stands for all the clients, where a node's number is wanted.
+const Clients = -1
+
 // Rule says what happens to bytes on their way from one node to another.
 type Rule func(from, to int) (cut bool, delay time.Duration)
 
@@ -34,7 +37,7 @@ type Network struct {
 	mu      sync.Mutex
 	proxies map[int]string
 	nodes   map[string]int // by address
-	rules   map[*Rule]bool
+	rules   map[*Rule]bool // true if it is for clients
 	changed chan struct{} // closed when a rule is lifted
 	tunnels map[*tunnel]bool
 }
@@ -90,11 +93,16 @@ func (n *Network) SetAddresses(addresses []string) {
 	}
 }
 
-// Apply adds a rule to those in force, until lift is called.
-func (n *Network) Apply(rule Rule) (lift func()) {
+// Apply adds a rule for the links between nodes, until lift is called.
+func (n *Network) Apply(rule Rule) (lift func()) { return n.add(rule, false) }
+
+// ApplyToClients is Apply for the links between Clients and nodes.
+func (n *Network) ApplyToClients(rule Rule) (lift func()) { return n.add(rule, true) }
+
+func (n *Network) add(rule Rule, toClients bool) (lift func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.rules[&rule] = true
+	n.rules[&rule] = toClients
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -104,12 +112,12 @@ func (n *Network) Apply(rule Rule) (lift func()) {
 	}
 }
 
-// Reset breaks a node's connections, and loses whatever was on its way in them.
+// Reset breaks a node's connections to other nodes, or all those of Clients, and loses whatever was on its way in them.
 func (n *Network) Reset(node int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for t := range n.tunnels {
-		if to, ok := n.nodes[t.target]; t.from == node || (ok && to == node) {
+		if to, ok := n.nodes[t.target]; t.from == node || (ok && to == node && t.from != Clients) {
 			t.end()
 		}
 	}
@@ -212,8 +220,8 @@ func (n *Network) condition(t *tunnel, back bool) (cut bool, delay time.Duration
 	if back {
 		from, to = to, from
 	}
-	for rule := range n.rules {
-		if known && from != to {
+	for rule, toClients := range n.rules {
+		if known && from != to && toClients == (t.from == Clients) {
 			c, d := (*rule)(from, to)
 			cut, delay = cut || c, delay+d
 		}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ const (
 // Config describes a workload.
 type Config struct {
 	Addresses []string
+	// Dialer, if set, makes the Go clients' connections.
+	Dialer func(ctx context.Context, address string) (net.Conn, error)
 	// Seed draws the calls and names the tables, so a cluster takes each seed once.
 	Seed uint64
 	// Part tells apart the recorders that share a seed. Part 0 also builds indexes and spreads values.
@@ -86,7 +89,7 @@ func Start(ctx context.Context, cfg Config, recorder *history.Recorder, now func
 
 func (w *Workload) dial(ctx context.Context) error {
 	for range goClients {
-		c, err := client.Dial(ctx, client.Config{Addresses: w.Addresses})
+		c, err := client.Dial(ctx, client.Config{Addresses: w.Addresses, Dialer: w.Dialer})
 		if err != nil {
 			return err
 		}
@@ -114,6 +117,9 @@ func (w *Workload) Close() {
 
 // Admin returns a client for calls that are no part of the history.
 func (w *Workload) Admin() *client.Client { return w.clients[0] }
+
+// Through returns a store that sends every call to one node.
+func (w *Workload) Through(node int) Store { return w.nodes[node] }
 
 // Caller returns a patient client that records into this workload's history.
 func (w *Workload) Caller(name string) *Caller {

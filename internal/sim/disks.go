@@ -3,9 +3,11 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The faults that lose a disk's contents. A schedule has at most one, and it
+// The faults that lose a disk's contents. An act has at most one, and it
 // befalls the world's suspect.
 
 // oldDisk copies the disk at any instant, and later starts the node from the copy.
@@ -17,6 +19,10 @@ func (w *world) oldDisk() {
 		m.keepDown(w.upTo(time.Second), false)
 	}
 	old, age := m.copyDisk(), oneOf(w.schedule, 0, 300*time.Millisecond, 300*time.Millisecond)+w.upTo(3*time.Second)
+	if m.backup != nil && m.backup.store == m.disk.store && w.chance(70) {
+		w.note("the copy is one from an earlier act")
+		old, m.backup = m.backup, nil
+	}
 	trap := w.chance(70)
 	if trap {
 		head := oneOf(w.schedule, 0, between(w.schedule, 0, age/2))
@@ -28,6 +34,40 @@ func (w *world) oldDisk() {
 		}
 		m.setBack(old)
 	})
+}
+
+// keepCopies is for later acts, by when the other disks that a copy knows of may all be gone.
+func (w *world) keepCopies() {
+	for _, m := range w.machines {
+		if m.process != nil && (m.backup == nil || m.backup.store != m.disk.store) {
+			m.backup = m.image()
+		}
+	}
+}
+
+// forgetAfterPledge sets the suspect back just as it has pledged to a witness that is still behind.
+func (w *world) forgetAfterPledge() {
+	m, others := w.suspect, w.othersThan(w.suspect)
+	old, witness, absent, age := m.copyDisk(), others[0], others[1], between(w.schedule, 200*time.Millisecond, time.Second)
+	w.cutBetween(witness, absent, age)
+	w.inject(age, func() {
+		absent.keepDown(2*time.Second+w.upTo(longest), false)
+		w.onPledge = func() { m.setBack(old) }
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+age+3*time.Second)
+}
+
+// notePledge looks for what onPledge waits for.
+func (p *process) notePledge(from uint32, data []byte) {
+	if p.onPledge == nil || from != p.suspect.disk.node {
+		return
+	}
+	var frame wire.Frame
+	wire.MustDecode(&frame, data)
+	if slices.ContainsFunc(frame.Envelopes, func(e *wire.Envelope) bool { return e.GetPledgeStep().GetKind() == wire.PledgeStep_GIVE }) {
+		p.inject(0, p.onPledge)
+		p.onPledge = nil
+	}
 }
 
 // takeTurns has two machines be away in turn, so that pledges are given, inherited

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -17,7 +18,7 @@ func (w *world) planFaults(within time.Duration) {
 	clockFault := oneOf(w.schedule, w.jumpClock, w.suspendOne)
 	all := []func(){
 		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
-		w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
+		w.cutPair, w.healRaggedly, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
 	}
 	kinds := make([]func(), between(w.schedule, 1, 8))
 	for i := range kinds {
@@ -31,8 +32,9 @@ func (w *world) planFaults(within time.Duration) {
 		}
 		w.inject(at, oneOf(w.schedule, kinds...))
 	}
+	w.after(between(w.schedule, 0, within), w.keepCopies)
 	// The promises allow for the loss of one disk at a time.
-	if w.chance(40) {
+	if w.act == 0 && w.chance(40) {
 		return
 	}
 	at = between(w.schedule, 0, within/2)
@@ -40,12 +42,17 @@ func (w *world) planFaults(within time.Duration) {
 		w.inject(at, oneOf(w.schedule, w.drainOne, w.addMachine))
 		at += between(w.schedule, 0, time.Second)
 	}
-	w.inject(at, oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.emptyDisk, w.loseMachine, w.loseMachine))
+	losses := []func(){w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.forgetAfterPledge, w.emptyDisk, w.loseMachine, w.loseMachine}
+	if w.act > 0 {
+		losses = append(losses, w.emptyDisk, w.emptyDisk, w.emptyDisk)
+	}
+	w.inject(at, oneOf(w.schedule, losses...))
 }
 
 func (w *world) inject(after time.Duration, fault func()) {
+	act := w.act
 	w.after(after, func() {
-		if !w.healed && !w.calm {
+		if !w.healed && w.act == act && !w.calm {
 			w.stats.Faults++
 			fault()
 		}
@@ -65,7 +72,9 @@ func (w *world) during(d time.Duration, undo func()) {
 			first()
 		}
 	}
-	w.undos = append(w.undos, once)
+	if w.undos = append(w.undos, once); w.healed {
+		w.undoneAt = max(w.undoneAt, w.now+d)
+	}
 	w.after(d, once)
 }
 
@@ -213,6 +222,29 @@ func (w *world) cutOneLink() {
 	w.cut("the link from "+a.String()+" to "+b.String()+" is cut", w.upTo(longest), func(from, to *machine) bool {
 		return from == a && to == b || both && from == b && to == a
 	})
+}
+
+// cutPair always lasts long enough for leases to end and for the link to be given up.
+func (w *world) cutPair() {
+	a, b, d := w.victim(), w.victim(), between(w.schedule, 2*time.Second, longest)
+	w.cutBetween(a, b, d)
+	w.faultsUntil = max(w.faultsUntil, w.now+d)
+}
+
+func (w *world) cutBetween(a, b *machine, d time.Duration) {
+	w.cut(a.String()+" and "+b.String()+" are cut apart", d, func(from, to *machine) bool { return from == a && to == b || from == b && to == a })
+}
+
+// healRaggedly cuts one or two machines off, and gives each of their links its own time to come back.
+func (w *world) healRaggedly() {
+	side := slices.Compact([]*machine{w.victim(), w.victim()})
+	for _, a := range side {
+		for _, b := range w.machines {
+			if !slices.Contains(side, b) {
+				w.cutBetween(a, b, between(w.schedule, time.Second, longest))
+			}
+		}
+	}
 }
 
 // stallLinks loses nothing: it all arrives at once, and late.

@@ -25,6 +25,7 @@ type machine struct {
 	*world
 	number  int
 	disk    *disk
+	backup  *disk    // an old copy, or nil
 	process *process // nil while it is down, or joining
 	links   [maxMachines]link
 

@@ -120,6 +120,7 @@ func (p *process) echo(to *machine, data []byte) []byte {
 
 func (p *process) receive(from uint32, frame []byte) {
 	p.tellFrame(from, frame)
+	p.notePledge(from, frame)
 	if err := p.host.Receive(from, frame); err != nil {
 		panic(err)
 	}

@@ -11,6 +11,7 @@
 // A schedule fails if
 //
 //   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);
+//   - a lease vouches for an entry that is removed without a mark (leases.go);
 //   - the clients' history breaks a promise (package check); or
 //   - after the faults end, the cluster does not settle: every shard led and
 //     replicated, every build ended, no intent left, each index equal to its table.
@@ -19,7 +20,9 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -50,7 +53,7 @@ type Result struct {
 type Stats struct {
 	Time                                 time.Duration
 	Calls, Answered, Attested            int
-	Faults, OldDisks                     int
+	Faults, OldDisks, LaterActs          int
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds, Rebuilds       int
 }
@@ -58,7 +61,7 @@ type Stats struct {
 // Add sums up two runs.
 func (s *Stats) Add(t Stats) {
 	*s = Stats{
-		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks,
+		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 	}
@@ -70,7 +73,9 @@ type world struct {
 	settings
 	machines []*machine
 	homes    map[uint32]*machine // by node
-	// suspect is the one machine whose disk may be lost.
+	// act counts the times that the cluster has been repaired, and then hurt again.
+	act int
+	// suspect is the one machine whose disk may be lost in this act.
 	suspect *machine
 	// view is the newest that any node has.
 	view   *topology.View
@@ -84,6 +89,10 @@ type world struct {
 
 	undos  []func()
 	healed bool
+	// Some faults end by starting others, which the healing does not cut short.
+	undoneAt time.Duration
+	// onPledge, unless nil, is called when a witness next gets a pledge from the suspect.
+	onPledge func()
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the gate's messages
@@ -163,26 +172,60 @@ func (w *world) play(outage bool) {
 	} else {
 		length := between(w.schedule, 2*time.Second, 10*time.Second)
 		load.start(length)
-		w.planFaults(length)
-		w.sleep(length)
-		w.sleep(max(0, w.faultsUntil-w.now))
+		w.hurt(length)
 	}
-	if w.err != nil {
-		return
+	for acts := oneOf(w.schedule, 1, 1, 1, 1, 1, 2, 3, 4); w.recovers(load) && acts > 1 && !outage && w.beginAct(); acts-- {
+		length := between(w.schedule, time.Second, 4*time.Second)
+		load.startClients()
+		w.hurt(length)
 	}
-
-	w.heal()
-	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
-	if w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write") {
+	if w.err == nil {
 		w.rest()
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })
 	}
 	w.sumUp()
+	for _, id := range slices.Sorted(maps.Keys(w.truths)) {
+		w.err = errors.Join(w.truths[id].check(id), w.err)
+	}
 	// A broken promise is the better explanation of a cluster that is stuck.
 	if err := check.History(&w.history, check.Options{Audited: w.err == nil}).Err(); err != nil {
 		w.err = errors.Join(err, w.err)
 	}
+}
+
+func (w *world) hurt(length time.Duration) {
+	w.planFaults(length)
+	w.sleep(length)
+	w.sleep(max(0, w.faultsUntil-w.now))
+}
+
+// recovers ends the faults, and soon the load.
+func (w *world) recovers(load *workload) bool {
+	if w.err != nil {
+		return false
+	}
+	w.heal()
+	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
+	return w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write")
+}
+
+// beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.
+func (w *world) beginAct() bool {
+	w.sleep(max(0, w.undoneAt-w.now))
+	if m := w.suspect; m.held > 0 {
+		w.note("%s is replaced", m)
+		m.held, m.disk = 0, w.newDisk()
+		m.boot()
+	}
+	if w.rest(); w.err != nil {
+		return false
+	}
+	w.act++
+	w.stats.LaterActs++
+	w.suspect, w.healed, w.undos, w.onPledge = oneOf(w.schedule, w.machines...), false, nil, nil
+	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)
+	return true
 }
 
 func (w *world) found() {

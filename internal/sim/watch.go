@@ -28,6 +28,8 @@ type truth struct {
 	leaders map[uint64]*process // by term
 	term    uint64              // the latest that had a leader
 	pushed  uint64              // the highest LSN that any leader has pushed
+	lsn     uint64
+	leases
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -45,7 +47,7 @@ type watched struct {
 
 func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	if p.truths[id] == nil {
-		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[uint64]*process{}}
+		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[uint64]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
 	}
 	w := &watched{process: p, id: id, truth: p.truths[id]}
 	if state != nil {
@@ -91,13 +93,19 @@ func (w *watched) State() []byte {
 
 func (w *watched) Apply(command []byte) any {
 	w.digest = w.digest*31 + xxhash.Sum64(command)
-	if t := w.truth; w.commands == uint64(len(t.digests)) {
+	t := w.truth
+	first := w.commands == uint64(len(t.digests))
+	if first {
 		t.digests = append(t.digests, w.digest)
 	} else if t.digests[w.commands] != w.digest {
 		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
 	}
 	w.commands++
-	return w.Machine.Apply(command)
+	result := w.Machine.Apply(command)
+	if commit, ok := result.(*wire.Commit); ok && first {
+		w.noteCommit(commit)
+	}
+	return result
 }
 
 func (w *watched) Lead(term shard.Term) shard.Leader {
@@ -110,7 +118,7 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
 	t.leaders[number], t.term = p, max(t.term, number)
-	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w}
+	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
 
 func (w *watched) Follow(env shard.Env, req *shard.Request) bool {
@@ -119,16 +127,20 @@ func (w *watched) Follow(env shard.Env, req *shard.Request) bool {
 
 // A stale read at a base shard reaches a client only if its very record has
 // changed, which is too rare to find. So every such read is held to the last
-// change that the shard had pushed to anybody.
+// change that the shard had pushed to anybody. A mark is held to the latest term likewise.
 
 type watchedLeader struct {
 	shard.Leader
 	*watched
+	term uint64
 }
 
 func (l watchedLeader) Serve(req *shard.Request) {
 	if req.Tenure != nil {
 		l.process.stats.Attested++
+	}
+	if intent := req.GetIntent(); intent != nil {
+		l.noteMark(intent)
 	}
 	l.Leader.Serve(req)
 }
@@ -139,13 +151,20 @@ type watchedEnv struct {
 }
 
 func (e watchedEnv) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	var pushed uint64
+	var pushed, term uint64
 	if t := e.process.truths[to]; t != nil {
-		pushed = t.pushed
+		pushed, term = t.pushed, t.term
 	}
+	sent := e.process.now
 	e.Env.Call(to, req, timeout, func(reply *wire.Reply) {
 		if read := reply.GetRead(); read != nil && read.Lsn < pushed {
 			e.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was pushed", e.id, to, read.Lsn, pushed)
+		}
+		if marked := reply.GetMarkedInTerm(); marked != 0 && marked < term {
+			e.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", e.id, marked, term, to)
+		}
+		if feed := reply.GetFeed(); feed.GetLease() {
+			e.truth.granted = append(e.truth.granted, lease{to, req.GetFetch().Term, feed.Through, sent + wire.LeaseTime})
 		}
 		done(reply)
 	})

@@ -99,8 +99,8 @@ func (l *workload) createIndex(x *shopIndex) {
 
 func (x *shopIndex) name() *api.IndexName { return &api.IndexName{Table: x.Table, Index: x.Name} }
 
-// start sets the clients going, and plans what the operator does within the given time.
-func (l *workload) start(within time.Duration) {
+func (l *workload) startClients() {
+	l.stopped = false
 	for i := range between(l.schedule, 3, 8) {
 		l.running++
 		l.loop(l.newClient(fmt.Sprint("c", i)))
@@ -108,6 +108,11 @@ func (l *workload) start(within time.Duration) {
 	if l.chance(50) {
 		l.probe()
 	}
+}
+
+// start sets the clients going, and plans what the operator does within the given time.
+func (l *workload) start(within time.Duration) {
+	l.startClients()
 	maybe := func(percent int, do func()) {
 		if l.chance(percent) {
 			l.after(between(l.schedule, 0, within-1), func() {

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A lease that wrongly vouches for a row reaches a client only if a page asks for that
+// row before the change arrives, which is too rare to find. So every removal of an
+// entry is held to every lease, whether or not anybody asked.
+
+// leases is what the leaders of one index shard have been told, and what happened to its entries.
+type leases struct {
+	granted  []lease
+	marks    map[mark]time.Duration // when each arrived
+	removals []removal
+}
+
+type lease struct {
+	source        uint32
+	term, through uint64
+	until         time.Duration
+}
+
+// mark names the term of the index shard, and the attempt at the source.
+type mark struct {
+	key                         string
+	term, attemptTerm, sequence uint64
+}
+
+// removal has the mark that the index shard's latest leader should have had.
+type removal struct {
+	mark
+	source uint32
+	lsn    uint64
+	at     time.Duration
+}
+
+func markOf(key []byte, term uint64, attempt *wire.Attempt) mark {
+	return mark{string(key), term, attempt.Term, attempt.Sequence}
+}
+
+func (l watchedLeader) noteMark(intent *wire.Intent) {
+	if m := markOf(intent.Key, l.term, intent.Attempt); l.truth.marks[m] == 0 {
+		l.truth.marks[m] = l.process.now
+	}
+}
+
+// noteCommit is called as the first replica applies it.
+func (w *watched) noteCommit(c *wire.Commit) {
+	w.truth.lsn++
+	for _, e := range c.Effects {
+		if t := w.process.truths[e.Shard]; t != nil && e.Op == wire.Effect_DELETE {
+			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, w.truth.lsn, w.process.now})
+		}
+	}
+}
+
+// check excuses the leases of a deposed leader, which can confirm no page.
+func (l *leases) check(id uint32) error {
+	for _, r := range l.removals {
+		if at := l.marks[r.mark]; at != 0 && at <= r.at {
+			continue
+		}
+		for _, g := range l.granted {
+			if g.source == r.source && g.term >= r.term && g.through < r.lsn && r.at < g.until {
+				return fmt.Errorf("at %.6fs: shard %d removed an unmarked entry at LSN %d, under a lease of shard %d in term %d", r.at.Seconds(), r.source, r.lsn, id, g.term)
+			}
+		}
+	}
+	return nil
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -56,6 +57,22 @@ func (l *lab) kill(nodes ...int) {
 }
 
 func (l *lab) wipe(node int) { must(l.t, os.RemoveAll(l.Nodes()[node].Dir)) }
+
+// replaceDisk starts a node on an empty disk, and waits until no shard counts on the old one.
+func (l *lab) replaceDisk(node int) {
+	l.t.Helper()
+	before := l.awaitStatus(healthy).Nodes
+	old := before[slices.IndexFunc(before, func(n *api.NodeStatus) bool { return n.Node.Name == l.Nodes()[node].Name })].Node.Id
+	l.Kill(node)
+	l.wipe(node)
+	l.restart(node)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Node.Id == old }) {
+			return fmt.Errorf("node %d is still listed", old)
+		}
+		return healthy(status)
+	})
+}
 
 // backUp copies a node's disk as it is, and returns the function that puts the copy back.
 func (l *lab) backUp(node int) (restore func()) {

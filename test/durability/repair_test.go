@@ -122,3 +122,26 @@ func sparedTable(t *testing.T, catalog *api.Delta) (table string, victims []uint
 	t.Fatal("no table can outlive the catalog")
 	return "", nil, 0
 }
+
+// The copy knows no store that still exists. Once the node's replicas have been
+// rebuilt elsewhere, nobody has a reason to call it either.
+func TestADiskOlderThanAllOthersRejoins(t *testing.T) {
+	for name, rebuilt := range map[string]bool{"at once": false, "after its replicas were rebuilt": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 4, 100, "--away-after", "5s")
+			l.load(5 * writePause)
+			restore := copyRunning(l)
+			for node := b; node < len(l.Nodes()); node++ {
+				l.replaceDisk(node)
+			}
+
+			if l.Kill(a); rebuilt {
+				l.awaitStatus(holds("n1", 0, 0))
+			}
+			restore()
+			l.restart(a)
+			l.awaitStatus(holds("n1", 6, 9))
+			l.recovers(b)
+		})
+	}
+}

@@ -1,0 +1,123 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/chaos"
+	"github.com/ledgerline/ledgerline/internal/chaos/network"
+	"github.com/ledgerline/ledgerline/internal/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/history"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// cutTime outlasts a lease, and the time after which a silent link is given up.
+const cutTime = 7 * time.Second
+
+// Every shard keeps its majority, so nobody is deposed, and no call may fail.
+// The first node of each cut leads the catalog, and its share of all else.
+func TestEveryCallSucceedsWhileALinkIsCut(t *testing.T) {
+	for name, scene := range map[string]struct {
+		nodes          int
+		clients, other bool
+	}{
+		"between the clients and a node": {nodes: 4, clients: true},
+		"between two nodes of three":     {nodes: 3, other: true},
+		"between two nodes of five":      {nodes: 5, other: true},
+		"both":                           {nodes: 4, clients: true, other: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := chaos.Config{
+				Workload: workload.Config{Seed: 1, Shards: 40}, Nodes: scene.nodes, ProxyClients: true,
+				Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output(),
+			}
+			err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
+				t.Run("cut", func(t *testing.T) {
+					whileCut(&stage{T: t, lab: lab, Caller: lab.Caller("operator")}, scene.clients, scene.other)
+				})
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func whileCut(s *stage, fromClients, fromOther bool) {
+	var node int
+	s.await(func() (err error) {
+		node, err = s.lab.Leader(s.Context(), api.CatalogShard)
+		return err
+	})
+	other := (node + 1) % s.lab.Size()
+	if fromClients {
+		defer s.lab.CutBetween(node, network.Clients)()
+	}
+	if fromOther {
+		defer s.lab.CutBetween(node, other)()
+	}
+
+	var shoppers sync.WaitGroup
+	defer shoppers.Wait()
+	end := time.Now().Add(cutTime)
+	for i, store := range slices.Repeat([]workload.Store{s.Store, s.Store, s.lab.Through(node), s.lab.Through(other)}, 2) {
+		shoppers.Go(func() {
+			s.Run(fmt.Sprint("shopper ", i), func(t *testing.T) {
+				shopper := &stage{T: t, lab: s.lab, Caller: s.lab.Caller(fmt.Sprint(i)), last: int64(i+1) * 1e6}
+				shopper.Store = store
+				for round := 0; round < 5 || time.Now().Before(end); round++ {
+					shopper.signUpAndLogIn()
+					shopper.openAndClose()
+				}
+				shopper.expect(shopper.Scan(s.lab.Orders, 50), "")
+			})
+		})
+	}
+
+	name := &api.IndexName{Table: s.lab.Orders, Index: "by_stamp"}
+	create := &api.CreateIndex{Name: name, Definition: &api.IndexDefinition{Partition: []string{"stamp"}, Shards: 6}}
+	s.must(s.lab.Alter(s.Context(), &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}))
+	_, err := s.lab.AwaitBuild(s.Context(), name)
+	s.must(err)
+	s.must(s.lab.Alter(s.Context(), &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}}))
+}
+
+func (s *stage) signUpAndLogIn() {
+	id, email := s.id(), s.email()
+	login := &api.QueryRequest{Table: s.lab.Accounts, Index: workload.ByEmail, Match: fields{"email": email}.Encode()}
+	s.expectRows(s.Query(login), 0)
+	s.expect(s.Write(s.signUp(id, email)), "")
+	s.expect(s.Write(s.signUp(s.id(), email)), history.Duplicate)
+	s.expectRows(s.Query(login), 1)
+	s.expectRows(s.Get(s.lab.Accounts, fields{"id": id}), 1)
+	s.expect(s.Write(&api.WriteRequest{Table: s.lab.Accounts, Op: api.WriteRequest_DELETE, Key: fields{"id": id}.Encode(), RequestId: client.NewRequestID()}), "")
+}
+
+func (s *stage) openAndClose() {
+	id := s.id()
+	write := func(status string) []string {
+		order := fields{"id": id, "merchant_id": id, "buyer_id": id, "tag": "", "created_at": id, "status": status}
+		return []string{s.expect(s.Write(s.put(s.lab.Orders, order)), "").Token}
+	}
+	page := func(index, field string, tokens []string) *history.Op {
+		return s.Query(&api.QueryRequest{Table: s.lab.Orders, Index: index, Match: fields{field: id}.Encode(), Tokens: tokens})
+	}
+	opened := write("open")
+	s.expectRows(page(workload.OpenByMerchant, "merchant_id", opened), 1)
+	s.expectRows(page(workload.ByBuyer, "buyer_id", opened), 1)
+	write("closed")
+	s.expectRows(page(workload.OpenByMerchant, "merchant_id", nil), 0)
+}
+
+func (s *stage) expectRows(op *history.Op, want int) {
+	s.Helper()
+	if len(s.expect(op, "").Rows) != want {
+		s.Fatalf("%s %s gave %v, and not %d rows", op.Kind, op.Index, op.Rows, want)
+	}
+}

@@ -33,8 +33,8 @@ func (w *world) planFaults(within time.Duration) {
 		w.inject(at, oneOf(w.schedule, kinds...))
 	}
 	w.after(between(w.schedule, 0, within), w.keepCopies)
-	// The promises allow for the loss of one disk at a time.
-	if w.act == 0 && w.chance(40) {
+	loss := w.drawLoss()
+	if loss == nil {
 		return
 	}
 	at = between(w.schedule, 0, within/2)
@@ -42,11 +42,7 @@ func (w *world) planFaults(within time.Duration) {
 		w.inject(at, oneOf(w.schedule, w.drainOne, w.addMachine))
 		at += between(w.schedule, 0, time.Second)
 	}
-	losses := []func(){w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.forgetAfterPledge, w.emptyDisk, w.loseMachine, w.loseMachine}
-	if w.act > 0 {
-		losses = append(losses, w.emptyDisk, w.emptyDisk, w.emptyDisk)
-	}
-	w.inject(at, oneOf(w.schedule, losses...))
+	w.inject(at, loss)
 }
 
 func (w *world) inject(after time.Duration, fault func()) {

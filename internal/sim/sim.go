@@ -96,7 +96,7 @@ type world struct {
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the gate's messages
-	// A calm schedule has no fault but that one shard is silenced.
+	// A calm schedule has no fault but the one of its plot.
 	calm     bool
 	silenced uint32
 	// Frames that are held up keep their time of arrival, so healing cannot cut a stall short.
@@ -125,7 +125,11 @@ type settings struct {
 	// With a small share, the buckets of a spread value are often asked twice.
 	maxShare int
 	// So many queries in a hundred go to any shard of their index.
-	relayed      int
+	relayed int
+	// So many calls in a hundred take a detour, by way of any node.
+	detoured int
+	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
+	succession   bool
 	courierAbove int
 }
 
@@ -147,6 +151,8 @@ func Run(seed uint64, story Story) (result Result) {
 		maxShare:           oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
 		courierAbove:       oneOf(s, 0, 0, 1),
+		detoured:           oneOf(s, 0, 0, 10, 60),
+		succession:         s.chance(8),
 	}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -155,11 +161,11 @@ func Run(seed uint64, story Story) (result Result) {
 		w.stats.Time = w.now
 		result = Result{w.err, w.digest.Sum64(), w.stats}
 	}()
-	w.play(isOutage(seed))
+	w.play(calmPlots[seed%100])
 	return result
 }
 
-func (w *world) play(outage bool) {
+func (w *world) play(calm func(*workload)) {
 	w.found()
 	load := newWorkload(w)
 	load.createTables()
@@ -167,17 +173,11 @@ func (w *world) play(outage bool) {
 		return
 	}
 
-	if w.calm = outage; outage {
-		load.outage()
+	if w.calm = calm != nil; w.calm {
+		calm(load)
+		w.recovers(load)
 	} else {
-		length := between(w.schedule, 2*time.Second, 10*time.Second)
-		load.start(length)
-		w.hurt(length)
-	}
-	for acts := oneOf(w.schedule, 1, 1, 1, 1, 1, 2, 3, 4); w.recovers(load) && acts > 1 && !outage && w.beginAct(); acts-- {
-		length := between(w.schedule, time.Second, 4*time.Second)
-		load.startClients()
-		w.hurt(length)
+		w.playActs(load)
 	}
 	if w.err == nil {
 		w.rest()
@@ -194,40 +194,6 @@ func (w *world) play(outage bool) {
 	}
 }
 
-func (w *world) hurt(length time.Duration) {
-	w.planFaults(length)
-	w.sleep(length)
-	w.sleep(max(0, w.faultsUntil-w.now))
-}
-
-// recovers ends the faults, and soon the load.
-func (w *world) recovers(load *workload) bool {
-	if w.err != nil {
-		return false
-	}
-	w.heal()
-	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
-	return w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write")
-}
-
-// beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.
-func (w *world) beginAct() bool {
-	w.sleep(max(0, w.undoneAt-w.now))
-	if m := w.suspect; m.held > 0 {
-		w.note("%s is replaced", m)
-		m.held, m.disk = 0, w.newDisk()
-		m.boot()
-	}
-	if w.rest(); w.err != nil {
-		return false
-	}
-	w.act++
-	w.stats.LaterActs++
-	w.suspect, w.healed, w.undos, w.onPledge = oneOf(w.schedule, w.machines...), false, nil, nil
-	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)
-	return true
-}
-
 func (w *world) found() {
 	w.operator = w.newClient("operator")
 	var founders []*api.Node
@@ -236,7 +202,7 @@ func (w *world) found() {
 		founders, runs = append(founders, w.newMachine().identity()), append(runs, w.rand.Uint64()|1)
 	}
 	genesis := catalog.Genesis(1, founders, runs)
-	w.view, w.suspect = (&topology.View{}).Apply(genesis), oneOf(w.schedule, w.machines...)
+	w.view, w.suspect = (&topology.View{}).Apply(genesis), w.nextSuspect()
 	for i, m := range w.machines {
 		m.disk.node, m.disk.view = genesis.Nodes[i].Id, genesis
 		m.start(runs[i])

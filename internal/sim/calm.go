@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/history"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// One schedule in a hundred has a single fault, which lasts for minutes: an index
-// shard is down. It costs as much as twenty others, and can demand more. All
-// writes that need no claim there succeed meanwhile, and afterwards the index is
-// rebuilt only if the change log is short.
-func isOutage(seed uint64) bool { return seed%100 == 7 }
+// calmPlots go by the seed's last two digits. Each has a single fault that lasts
+// long, and so can demand that the cluster serves meanwhile.
+var calmPlots = map[uint64]func(*workload){7: (*workload).outage, 8: (*workload).brokenLink, 58: (*workload).brokenLink}
 
 // leasesOver is longer than a base shard waits for a silent index shard.
 const leasesOver = 4 * time.Second
 
-// outage returns once the shard is back, and the cluster has settled.
+// outage has an index shard down for minutes, which costs as much as twenty other schedules. All writes
+// that need no claim there succeed meanwhile, and afterwards the index is rebuilt only if the change log is short.
 func (l *workload) outage() {
 	x, length := oneOf(l.schedule, l.open, l.open, l.byEmail), between(l.schedule, 2*time.Minute, 4*time.Minute)
 	build := func() *api.Index { return topology.IndexNamed(l.view.TableNamed(x.Table), x.Name) }
@@ -63,6 +63,37 @@ func (l *workload) writeThroughout(length time.Duration) {
 			done, heldUp[leader] = true, heldUp[leader] || slow
 		})
 		l.await("a write", func() bool { return done })
+	}
+}
+
+// brokenLink cuts two machines apart, one way or both. Once leaders and detours are found, every call must be answered.
+func (l *workload) brokenLink() {
+	a, length, both := l.victim(), between(l.schedule, 10*time.Second, 20*time.Second), l.chance(70)
+	b := l.othersThan(a)[0]
+	l.start(time.Second)
+	l.sleep(2 * time.Second)
+	l.settle("before the cut")
+	l.stats.Faults++
+	l.cut("the link from "+a.String()+" to "+b.String()+" is cut", length, func(from, to *machine) bool { return from == a && to == b || both && from == b && to == a })
+	end := l.now + length
+	l.sleep(leasesOver)
+
+	c := l.newClient("patient")
+	c.timeout = leasesOver
+	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
+		var last *history.Op
+		done := func() { last = l.history.Ops[len(l.history.Ops)-1] }
+		switch x := oneOf(l.schedule, l.open, l.byEmail); l.rand.IntN(4) {
+		case 0:
+			c.write(l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)}), func(*api.WriteReply) { done() })
+		case 1:
+			c.write(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), func(*api.WriteReply) { done() })
+		default:
+			c.walk(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), 1, done)
+		}
+		if l.await("a call", func() bool { return last != nil }) && !last.Answered() {
+			l.fail("a %s failed while one link was cut: %s", last.Kind, last.Message)
+		}
 	}
 }
 

@@ -1,0 +1,78 @@
+package sim
+
+import "time"
+
+// The promises allow for the loss of one disk at a time. So a schedule is played in
+// acts: each has its faults, loses a disk at most, and ends with the cluster repaired.
+
+func (w *world) playActs(load *workload) {
+	length, acts := between(w.schedule, 2*time.Second, 10*time.Second), oneOf(w.schedule, 1, 1, 1, 1, 1, 1, 2, 3)
+	more := func() bool {
+		if w.succession {
+			return !w.isLastSuspect()
+		}
+		return w.act+1 < acts
+	}
+	load.start(length)
+	w.hurt(length)
+	for w.recovers(load) && more() && w.beginAct() {
+		load.startClients()
+		w.hurt(between(w.schedule, time.Second, 4*time.Second))
+	}
+}
+
+func (w *world) nextSuspect() *machine {
+	if w.succession {
+		return w.machines[w.act]
+	}
+	return oneOf(w.schedule, w.machines...)
+}
+
+func (w *world) isLastSuspect() bool { return w.suspect == w.machines[len(w.machines)-1] }
+
+// drawLoss returns what befalls the suspect in this act, or nil.
+func (w *world) drawLoss() func() {
+	switch {
+	case w.succession && w.isLastSuspect():
+		return w.oldDisk
+	case w.succession:
+		return oneOf(w.schedule, w.emptyDisk, w.emptyDisk, w.loseMachine)
+	case w.act == 0 && w.chance(40):
+		return nil
+	}
+	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.forgetAfterPledge, w.emptyDisk, w.loseMachine, w.loseMachine)
+}
+
+func (w *world) hurt(length time.Duration) {
+	w.planFaults(length)
+	w.sleep(length)
+	w.sleep(max(0, w.faultsUntil-w.now))
+}
+
+// recovers ends the faults, and soon the load.
+func (w *world) recovers(load *workload) bool {
+	if w.err != nil {
+		return false
+	}
+	w.heal()
+	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
+	return w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write")
+}
+
+// beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.
+func (w *world) beginAct() bool {
+	w.sleep(max(0, w.undoneAt-w.now))
+	if m := w.suspect; m.held > 0 {
+		w.note("%s is replaced", m)
+		m.held, m.disk = 0, w.newDisk()
+		m.boot()
+	}
+	if w.rest(); w.err != nil {
+		return false
+	}
+	w.act++
+	w.stats.LaterActs++
+	w.suspect, w.healed, w.undos, w.onPledge = w.nextSuspect(), false, nil, nil
+	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)
+	return true
+}

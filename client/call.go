@@ -25,6 +25,8 @@ const (
 	// slowAfter is when a call doubts a leader that is alive: it may be cut off
 	// from the other replicas, though not from us.
 	slowAfter = 150 * time.Millisecond
+	// followerGets is how long a follower that is asked first has a call to itself.
+	followerGets = 20 * time.Millisecond
 	// freeHops is how many hints a call follows without a pause. During a
 	// handover two nodes may each name the other.
 	freeHops = 2
@@ -39,6 +41,8 @@ type target struct {
 	shard uint32
 	// anyReplica says that a follower may be able to answer.
 	anyReplica bool
+	// pick, unless 0, picks the replica that is asked first.
+	pick uint16
 }
 
 // call takes one request to its shard's leader, on its caller's goroutine.
@@ -64,6 +68,8 @@ type call struct {
 	slowAt, restUntil, lastSend, deadline time.Time
 	hops, failures, refusals              int
 	hedged                                bool
+	// headStart says that the leader is spared only while a follower has the call.
+	headStart bool
 	// inDoubt says that a try which is no longer out may have been received.
 	inDoubt bool
 	// setback is the latest reason why there is no answer yet.
@@ -173,9 +179,13 @@ func (k *call) locate(ctx context.Context, locate locator) *api.Error {
 		}
 		k.events, k.tries = newInbox(), k.tries[:0]
 	}
+	first := k.route == nil
 	k.target, k.shard = found, k.view.Shard(found.shard)
 	k.route = k.client.route(k.shard)
 	k.request.Shard, k.request.CatalogVersion = found.shard, k.view.Version
+	if first && found.pick != 0 && len(k.shard.Members) > 0 {
+		k.tryPicked(time.Now())
+	}
 	return nil
 }
 
@@ -202,6 +212,15 @@ func (k *call) tryLeader(belief *belief, now time.Time) *api.Error {
 		k.rest(now, 0)
 	}
 	return nil
+}
+
+// tryPicked sends the first try to a follower, if the pick falls on one that is well.
+// The leader gets its own as soon as that one fails, or is slow.
+func (k *call) tryPicked(now time.Time) {
+	node := k.shard.Members[int(k.target.pick)%len(k.shard.Members)].Node
+	if link := k.client.link(node); node != k.route.belief.Load().leader && !link.suspect.Load() && k.send(link, false, now) == nil {
+		k.restUntil, k.headStart = now.Add(followerGets), true
+	}
 }
 
 // tryOthers sends a try to at most n replicas that have none and are not suspect.

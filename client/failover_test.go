@@ -271,3 +271,26 @@ func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 	f.with(func() { f.frozen[1] = false })
 	f.await("the client goes straight to the leader again", func() bool { return servedBy() == 1 })
 }
+
+func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(node uint32, _ *api.DirectRequest) *api.DirectReply {
+		if node == 3 {
+			return notLeader(0)
+		}
+		return served(node)
+	}
+	c := f.dial(patient)
+	for id := range 100 {
+		req := query("u")
+		req.Match, _ = document(Fields{"id": id})
+		if _, err := c.Query(t.Context(), req); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for node := range f.servers {
+		if !slices.ContainsFunc(f.requests(), func(s seen) bool { return s.node == node }) {
+			t.Errorf("node %d was never asked", node)
+		}
+	}
+}

@@ -66,7 +66,13 @@ func (c *Client) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryRe
 		if id = schema.Hash(value) + uint64(index.Build); len(req.Tokens) == 0 && !index.Definition.Unique {
 			bucket = c.relays.draw(id)
 		}
-		return target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}, err
+		found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
+		if index.Definition.Unique && view.Size() > len(index.Ranges) {
+			// Most nodes lead none of this index, so its followers take their share. By
+			// the value, so that each caches a third; the hash's high bits chose the shard.
+			found.pick = uint16(id) | 1<<15
+		}
+		return found, err
 	})
 	if !errors.Is(err, ErrOverloaded) {
 		c.relays.note(id, reply.GetQuery().GetRelays())

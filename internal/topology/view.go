@@ -90,6 +90,9 @@ func (v *View) APIKeys() []*api.APIKey { return sorted(v.apiKeys) }
 // Nodes returns all nodes, by id.
 func (v *View) Nodes() []*api.Node { return sorted(v.nodes) }
 
+// Size returns how many nodes there are.
+func (v *View) Size() int { return len(v.nodes) }
+
 // Tables returns all tables, by id.
 func (v *View) Tables() []*api.Table { return sorted(v.tables) }
 

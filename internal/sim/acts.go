@@ -1,6 +1,11 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/placement"
+)
 
 // The promises allow for the loss of one disk at a time. So a schedule is played in
 // acts: each has its faults, loses a disk at most, and ends with the cluster repaired.
@@ -25,7 +30,7 @@ func (w *world) nextSuspect() *machine {
 	if w.succession {
 		return w.machines[w.act]
 	}
-	return oneOf(w.schedule, w.machines...)
+	return oneOf(w.schedule, slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == w.absentee })...)
 }
 
 func (w *world) isLastSuspect() bool { return w.suspect == w.machines[len(w.machines)-1] }
@@ -62,7 +67,11 @@ func (w *world) recovers(load *workload) bool {
 // beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.
 func (w *world) beginAct() bool {
 	w.sleep(max(0, w.undoneAt-w.now))
-	if m := w.suspect; m.held > 0 {
+	switch m := w.suspect; {
+	case m.held == 0:
+	case w.absentee == nil && len(w.processes()) > placement.Replicas && w.chance(70):
+		w.absentee = m
+	default:
 		w.note("%s is replaced", m)
 		m.held, m.disk = 0, w.newDisk()
 		m.boot()

@@ -114,6 +114,12 @@ func (m *machine) setBack(old *disk) {
 	m.note("the disk of %s is replaced by its copy", m)
 	m.disk = old
 	m.stats.OldDisks++
+	if back := m.absentee; back != nil {
+		m.note("%s was only away", back)
+		m.absentee = nil
+		back.held--
+		back.boot()
+	}
 }
 
 // takeAway parts a machine from the suspect, and mostly from the rest as well.

@@ -77,6 +77,8 @@ type world struct {
 	act int
 	// suspect is the one machine whose disk may be lost in this act.
 	suspect *machine
+	// absentee, unless nil, was lost in an earlier act with its disk intact. It returns with the next old disk.
+	absentee *machine
 	// view is the newest that any node has.
 	view   *topology.View
 	truths map[uint32]*truth // by shard

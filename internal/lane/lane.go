@@ -41,9 +41,11 @@ type Lane struct {
 	// away is set while some goroutine has the lane. Others then leave it alone.
 	away    atomic.Bool
 	handOff bell.Bell
+	// offeredAt is when handOff was first rung for the next turn, or 0.
+	offeredAt atomic.Int64
 	// driven is set while the loop's own goroutine has it.
 	driven    bool
-	cost      time.Duration // of a turn, lately
+	cost      atomic.Int64 // of a turn, lately
 	yieldAt   time.Duration
 	nextTimer atomic.Int64
 
@@ -136,7 +138,7 @@ func (l *Lane) Yield() {
 	if start < l.yieldAt && l.loop.Postpone == nil {
 		return
 	}
-	l.loop.interrupt(l)
+	l.loop.interrupt(l, start)
 	// The rest gets at least half of the time, or a flood of lookups would stop Raft.
 	now := l.Now()
 	l.yieldAt = now + max(slice, now-start)

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -17,10 +18,13 @@ import (
 //     wake-ups and frames stops growing with its load.
 //   - Short turns are taken by the loop itself. A lane whose turns have grown
 //     long gets them on its own goroutine, so that cores are used when needed.
+//   - Work does not wait for a thread that has no CPU. The kernel often leaves one
+//     queued for milliseconds, behind the collector or a compaction. So the loop
+//     takes a turn that its lane has not begun, and lanes poll for a loop that is late.
 //   - A turn that was expected to be short may block, say on a disk. Then a new
 //     goroutine takes the loop over, so the other lanes and the sockets go on.
 //
-// Waking a goroutine for each frame was simpler: see journal/wake-ups.md.
+// Waking a goroutine for each frame was simpler: see journal/wake-ups.md and journal/garbage.md.
 
 const (
 	// A busy node starts a cycle at most this often. Twice as long saves about an
@@ -30,6 +34,8 @@ const (
 	ownTurns = 300 * time.Microsecond
 	// A turn goes on for this long before it yields to urgent events.
 	slice = 150 * time.Microsecond
+	// A thread that should be running is taken to have no CPU after this long.
+	patience = 150 * time.Microsecond
 	// A node is busy once so many cycles have come at over half of the full pace.
 	burstCycles = 16
 	// A busy node that finds nothing to do so many times in a row goes to sleep.
@@ -61,7 +67,8 @@ type Loop struct {
 	sockets Sockets // nil in a simulation
 	// ownTurn is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
-	ownTurn atomic.Uint64
+	ownTurn  atomic.Uint64
+	polledAt atomic.Int64
 }
 
 // NewLoop makes a loop with no lanes.
@@ -103,12 +110,7 @@ func (p *Loop) Run(ctx context.Context, sockets Sockets) {
 		defer l.handOff.Ring()
 		helpers.Go(func() {
 			for l.handOff.Wait(); !ended.Load(); l.handOff.Wait() {
-				for more := true; more; more = l.due(l.Now()) && ctx.Err() == nil {
-					l.timedTurn()
-					sockets.Flush()
-				}
-				l.away.Store(false)
-				p.rouse()
+				p.help(ctx, l)
 			}
 		})
 	}
@@ -132,6 +134,19 @@ func (p *Loop) Run(ctx context.Context, sockets Sockets) {
 	}
 }
 
+// help takes a lane's turns on its own goroutine, unless another has got there first.
+func (p *Loop) help(ctx context.Context, l *Lane) {
+	if l.away.Swap(true) {
+		return
+	}
+	for l.due(l.Now()) && ctx.Err() == nil {
+		l.timedTurn()
+		p.sockets.Flush()
+	}
+	l.away.Store(false)
+	p.rouse()
+}
+
 // drive runs cycles until the context ends, or another goroutine has taken over.
 func (p *Loop) drive(ctx context.Context, sockets Sockets) {
 	alarm := time.NewTimer(time.Hour)
@@ -140,7 +155,7 @@ func (p *Loop) drive(ctx context.Context, sockets Sockets) {
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()
-		sockets.Poll()
+		p.poll(start)
 		select {
 		case <-p.wake: // This cycle sees to it.
 		default:
@@ -177,15 +192,15 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 		case l.away.Load():
 		case !l.due(now):
 			continue
-		case l.cost <= left:
-			mine, left = append(mine, l), left-l.cost
-		case !l.away.Swap(true):
-			l.handOff.Ring()
+		case l.usualTurn() <= left:
+			mine, left = append(mine, l), left-l.usualTurn()
+		case l.offer(now) > patience:
+			mine = append(mine, l)
 		}
 		busy = true
 	}
 	for _, l := range mine {
-		if l.away.Swap(true) { // A goroutine that was relieved of the loop may be interrupting.
+		if l.away.Swap(true) {
 			continue
 		}
 		turn := p.ownTurn.Add(1)
@@ -201,30 +216,50 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 	return busy, false
 }
 
-// interrupt runs urgent events in the middle of a lane's turn. If that turn keeps
-// the loop from its work, it reads the sockets, and does the same for idle lanes.
-func (p *Loop) interrupt(l *Lane) {
-	if l.driven {
-		p.sockets.Poll()
+// interrupt runs urgent events in the middle of a lane's turn. If the loop is late, or
+// is the one in that turn, it also reads the sockets and sees to the idle lanes.
+func (p *Loop) interrupt(l *Lane, now time.Duration) {
+	standIn := l.driven || p.sockets != nil && now-time.Duration(p.polledAt.Load()) > slice+patience
+	if standIn {
+		p.poll(now)
 		for _, other := range p.lanes {
 			if other.urgent.length.Load() > 0 && !other.away.Swap(true) {
 				other.runUrgent()
 				other.away.Store(false)
 				other.Post(func() {}) // A turn must follow, to store what they have done.
 			}
+			if l.usualTurn() > ownTurns && !other.away.Load() && other.due(now) {
+				other.offer(now)
+			}
 		}
 	}
-	if ran := l.runUrgent(); p.sockets != nil && (ran || l.driven) {
+	if ran := l.runUrgent(); p.sockets != nil && (ran || standIn) {
 		p.sockets.Flush()
 	}
+}
+
+func (p *Loop) poll(now time.Duration) {
+	p.polledAt.Store(int64(now))
+	p.sockets.Poll()
 }
 
 func (l *Lane) due(now time.Duration) bool {
 	return l.Backlog() > 0 || time.Duration(l.nextTimer.Load()) <= now
 }
 
+// offer asks the lane's own goroutine to take the next turn, and returns how long ago it first did.
+func (l *Lane) offer(now time.Duration) time.Duration {
+	first := cmp.Or(l.offeredAt.Load(), int64(now))
+	l.offeredAt.Store(first)
+	l.handOff.Ring()
+	return now - time.Duration(first)
+}
+
+func (l *Lane) usualTurn() time.Duration { return time.Duration(l.cost.Load()) }
+
 func (l *Lane) timedTurn() {
 	start := l.Now()
 	l.Turn()
-	l.cost += (l.Now() - start - l.cost) / 16
+	l.offeredAt.Store(0)
+	l.cost.Add(int64(l.Now()-start-l.usualTurn()) / 16)
 }

@@ -21,9 +21,10 @@ func (flusher) FlushUrgent() {}
 // links lets a test see the loop's flushes.
 type links struct {
 	queued atomic.Pointer[chan struct{}]
+	polls  atomic.Int32
 }
 
-func (*links) Poll()                     {}
+func (k *links) Poll()                   { k.polls.Add(1) }
 func (*links) Readable() <-chan struct{} { return nil }
 
 func (k *links) Flush() {
@@ -43,7 +44,7 @@ func (k *links) send(from *Lane) <-chan struct{} {
 func run(t *testing.T, cost time.Duration) (a, b *Lane, k *links, stop func()) {
 	loop := NewLoop(realClock{time.Now()})
 	a, b, k = loop.NewLane(1, nil, flusher(func() {})), loop.NewLane(2, nil, flusher(func() {})), &links{}
-	a.cost = cost
+	a.cost.Store(int64(cost))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { loop.Run(ctx, k) })
@@ -146,4 +147,38 @@ func TestALaneThatIsStuckInATurnHoldsUpNoOther(t *testing.T) {
 		resume()
 		await(t, "the lane that was stuck", sent)
 	})
+}
+
+// deafBell keeps its waiter asleep, as a kernel may.
+type deafBell <-chan struct{}
+
+func (deafBell) Ring()   {}
+func (b deafBell) Wait() { <-b }
+
+func TestTheLoopTakesTheTurnOfALaneWhoseThreadDoesNotRun(t *testing.T) {
+	loop, k := NewLoop(realClock{time.Now()}), &links{}
+	l := loop.NewLane(1, nil, flusher(func() {}))
+	l.cost.Store(int64(time.Hour))
+	l.handOff = deafBell(t.Context().Done())
+	var running sync.WaitGroup
+	running.Go(func() { loop.Run(t.Context(), k) })
+	t.Cleanup(running.Wait)
+	await(t, "the turn", k.send(l))
+}
+
+func TestALaneStandsInForALoopWhoseThreadDoesNotRun(t *testing.T) {
+	loop, k := NewLoop(realClock{time.Now()}), &links{}
+	busy, idle := loop.NewLane(1, nil, flusher(func() {})), loop.NewLane(2, nil, flusher(func() {}))
+	loop.sockets = k
+	served := false
+	idle.Hurry(func() { served = true })
+	busy.Post(func() {
+		for start := time.Now(); !served && time.Since(start) < 20*time.Second; {
+			busy.Yield()
+		}
+	})
+	loop.help(t.Context(), busy)
+	if !served || k.polls.Load() == 0 {
+		t.Errorf("the idle lane was served: %v; the sockets were read %d times", served, k.polls.Load())
+	}
 }

@@ -31,6 +31,7 @@ machines, and each file says how far to trust its own.
 - [cpu-per-operation](cpu-per-operation.md): small caches and fewer allocations.
 - [failover](failover.md): a busy node beats briskly, and one that returns is caught up gently.
 - [client-failover](client-failover.md): the client judges nodes, not requests.
+- [detours](detours.md): a caller that cannot reach a leader goes round, and the leader stays.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 
 **Testing**

@@ -181,9 +181,13 @@ func (h *Host) Disconnected(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Disconnected(node, h.cfg.Clock.Now()) })
 }
 
-// Replaced says that a node's name has answered with another store.
-func (h *Host) Replaced(node uint32) {
-	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.Replaced, h.cfg.Clock.Now()) })
+// Replaced says that a node's name has answered with another store, and whether that is still blank.
+func (h *Host) Replaced(node uint32, blank bool) {
+	fate := liveness.Replaced
+	if blank {
+		fate = liveness.Emptied
+	}
+	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, fate, h.cfg.Clock.Now()) })
 }
 
 // Met says that a node which the view does not list can be reached.

@@ -47,6 +47,8 @@ type Fate uint8
 const (
 	// Replaced means that the node's name has answered with another store.
 	Replaced Fate = iota + 1
+	// Emptied is Replaced by a store that has yet to join, so the catalog may not know.
+	Emptied
 	// GivenUp means that an operator has accepted the loss of whatever only it held.
 	GivenUp
 )

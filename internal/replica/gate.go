@@ -89,6 +89,9 @@ func (r *replica) gateVoters() (others []*api.Member) {
 		} else {
 			others = r.addOthers(others, m)
 		}
+		if r.replaced(m.Node) {
+			others = r.addOthers(others, plan.GetMembers()...) // It cannot say whom it helped to promote.
+		}
 	}
 	for _, v := range voters {
 		add(v, group.PlacementVersion)
@@ -146,13 +149,37 @@ func (r *replica) neverVoted() bool {
 
 // gone reports whether to go on without a node's store. If this disk is known to
 // be old as well, a write may have been on those two alone, so an operator decides.
+//
+// That a store is lost is not enough. It may have helped to promote voters of which
+// an old disk knows nothing, and only a catalog from after the loss lists those.
+// The catalog's own replicas cannot wait for one. They go by a loss that is still
+// unrepaired, if it is the only one: had there been two, this disk would be old.
 func (r *replica) gone(node uint32) bool {
-	return r.set.Peer(node).Fate == liveness.GivenUp || r.lost(node) && !r.set.oldDisk
+	switch fate := r.set.Peer(node).Fate; {
+	case fate == liveness.GivenUp:
+		return true
+	case r.set.oldDisk:
+		return false
+	case r.shard == api.CatalogShard && fate == liveness.Emptied && !r.replaced(node):
+		return !slices.ContainsFunc(r.newestGroup().Voters, func(v *api.Member) bool {
+			return v.Node != node && r.lost(v.Node) && !r.replaced(v.Node)
+		})
+	}
+	return r.replaced(node)
+}
+
+// awaitsCatalog reports whether a store will be gone once the catalog says so, and needs no operator.
+func (r *replica) awaitsCatalog(node uint32) bool {
+	return r.shard != api.CatalogShard && r.lost(node) && !r.set.oldDisk
+}
+
+func (r *replica) replaced(node uint32) bool {
+	return r.set.View().Node(node).GetState() == api.Node_REPLACED
 }
 
 // lost reports whether a node's store has been replaced or given up.
 func (r *replica) lost(node uint32) bool {
-	return r.set.Peer(node).Fate != 0 || r.set.View().Node(node).GetState() == api.Node_REPLACED
+	return r.set.Peer(node).Fate != 0 || r.replaced(node)
 }
 
 // lowerFloor forgets the logs that nobody can be brought up to any more.

@@ -208,7 +208,7 @@ func (t *term) handOver(now time.Duration, to *api.Member) {
 
 func (r *replica) report() *wire.Report {
 	if r.gate != nil {
-		if nodes := r.waitingFor(); len(nodes) > 0 || r.gate.shut() {
+		if nodes := slices.DeleteFunc(r.waitingFor(), r.awaitsCatalog); len(nodes) > 0 || r.gate.shut() {
 			return &wire.Report{Shard: r.shard, WaitingFor: nodes}
 		}
 	}

@@ -32,7 +32,7 @@ type Host interface {
 	// Receive keeps the frame. It must not block.
 	Receive(from uint32, frame []byte) error
 	Disconnected(node uint32)
-	Replaced(node uint32)
+	Replaced(node uint32, blank bool)
 	// Met is told of a node of this cluster that the view does not list.
 	Met(node uint32)
 }

@@ -36,10 +36,10 @@ type end struct {
 	received              []uint64
 }
 
-func (e *end) View() *topology.View { return e.view.Load() }
-func (e *end) Disconnected(uint32)  { e.disconnected.Add(1) }
-func (e *end) Replaced(uint32)      { e.givenUp.Add(1) }
-func (e *end) Met(uint32)           {}
+func (e *end) View() *topology.View  { return e.view.Load() }
+func (e *end) Disconnected(uint32)   { e.disconnected.Add(1) }
+func (e *end) Replaced(uint32, bool) { e.givenUp.Add(1) }
+func (e *end) Met(uint32)            {}
 
 func (e *end) Receive(_ uint32, frame []byte) error {
 	e.mu.Lock()

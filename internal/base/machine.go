@@ -74,6 +74,7 @@ type machine struct {
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
 	decoded    wire.BaseCommand
+	committed  wire.Commit
 	stored     wire.Stored
 	outcome    wire.Result
 	change     wire.Run
@@ -111,12 +112,14 @@ func (m *machine) State() []byte {
 // Begin raises the floor past every attempt of an earlier leader.
 func (m *machine) Begin(term uint64) { m.state.Floor = &wire.Attempt{Term: term} }
 
+// Apply returns a commit that took effect, which is valid until the next call.
 func (m *machine) Apply(data []byte) any {
 	c := &m.decoded
-	*c = wire.BaseCommand{}
+	m.committed = wire.Commit{}
+	*c = wire.BaseCommand{Commit: &m.committed}
 	wire.MustDecode(c, data)
 	switch {
-	case c.Commit != nil:
+	case c.Commit.Attempt != nil:
 		if m.commit(c.Commit) {
 			return c.Commit
 		}

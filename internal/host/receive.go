@@ -3,10 +3,10 @@ package host
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/buffers"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -19,6 +19,8 @@ const (
 	maxTimeout     = time.Minute
 	// A lane with so many posts waiting drops what peers send it.
 	maxBacklog = 1 << 16
+	// A frame's answers to rounds seldom need more.
+	answerBytes = 2 << 10
 )
 
 // Submit gives a client's request to this node's replica of a shard. Respond is
@@ -105,23 +107,25 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 
 // answerConfirms returns the envelopes that are left, with the answers among them if they are for this node.
 func (h *Host) answerConfirms(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
-	var frame []byte
+	frame := buffers.Pool.Get(answerBytes)
+	defer buffers.Pool.Put(frame)
+	answers := (*frame)[:0]
 	left := envelopes[:0]
 	for _, e := range envelopes {
 		ask := e.GetConfirm()
 		if ask == nil || ask.Ack {
 			left = append(left, e)
-		} else if answer := h.terms.Answer(ask); answer != nil {
-			e = &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Confirm{Confirm: answer}}
+		} else if h.terms.Answer(ask) {
+			*e = wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: e.Body}
 			if from == h.cfg.Node {
 				left = append(left, e)
 			} else {
-				frame = appendEnvelope(slices.Grow(frame, 256), e)
+				answers = appendEnvelope(answers, e)
 			}
 		}
 	}
-	if frame != nil {
-		h.cfg.Network.Send(from, frame)
+	if len(answers) > 0 {
+		h.cfg.Network.Send(from, answers)
 	}
 	return left
 }

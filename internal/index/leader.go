@@ -23,7 +23,8 @@ type leader struct {
 	unconfirmed int // pages that wait for their round
 	sharing     sharing
 	// The pages with tokens that are waiting for checks.
-	readings []*reading
+	readings  []*reading
+	spareRows []entry // see recycle
 	// Requests that came before the definition.
 	early []*shard.Request
 	// A command that this leader proposes once is on its way, or applied.

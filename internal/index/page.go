@@ -15,8 +15,9 @@ const (
 	// A page ends with the row that passes this size.
 	maxPageBytes = 2 << 20
 	// At most so many rows are being checked at a time.
-	maxChecks   = 128
-	maxArrivals = 2048
+	maxChecks    = 128
+	maxArrivals  = 2048
+	maxSpareRows = 256
 )
 
 // page is rows in the query's order. A row's fields are the whole record, and
@@ -69,10 +70,19 @@ type reading struct {
 }
 
 func (l *leader) readPage(req *shard.Request, p plan, done func(page)) {
-	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi, found: make([]entry, 0, min(p.Limit, maxChecks))}
+	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi, found: l.spareRows}
+	l.spareRows = nil
 	r.round(p.Limit)
 	if r.checking > 0 && len(p.positions) > 0 {
 		l.readings = append(l.readings, r)
+	}
+}
+
+// recycle keeps the list of a page that has been made into a reply, for the next reading.
+func (l *leader) recycle(pg page) {
+	if rows := pg.rows[:cap(pg.rows)]; len(rows) <= maxSpareRows {
+		clear(rows)
+		l.spareRows = rows[:0]
 	}
 }
 

@@ -83,7 +83,12 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 		l.term.After(time.Millisecond, func() { l.query(req, q) })
 	case bucket:
 		reply := l.onceConfirmed(req)
-		l.whenReached(req, p, func() { l.readPage(req, p, func(part page) { reply(part.asBucket()) }) })
+		l.whenReached(req, p, func() {
+			l.readPage(req, p, func(part page) {
+				reply(part.asBucket())
+				l.recycle(part)
+			})
+		})
 	default:
 		l.heat.reads.add(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 		if width := l.width(p.Value); (width > 1 || l.unconfirmed >= crowd) && len(p.positions) == 0 {
@@ -98,7 +103,10 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 func (l *leader) answer(req *shard.Request, q *api.QueryRequest, p plan) {
 	reply := l.onceConfirmed(req)
 	l.whenReached(req, p, func() {
-		l.gather(req, q, p, func(whole page) { reply(whole.asAnswer(p.Plan, l.heat.relaysOf(p.Value))) })
+		l.gather(req, q, p, func(whole page) {
+			reply(whole.asAnswer(p.Plan, l.heat.relaysOf(p.Value)))
+			l.recycle(whole)
+		})
 	})
 }
 

@@ -56,7 +56,7 @@ func (t *term) startConfirm() {
 	r.set.Counters.Confirms.Add(1)
 	for _, v := range r.applied.Group.Voters {
 		if v.Replica != r.id {
-			r.send(v.Node, &wire.Envelope{Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: r.id, To: v.Replica, Term: t.number, Round: c.round}}})
+			r.sendRound(v, t.number, c.round)
 		}
 	}
 	t.follower(r.id).confirmed = c.round
@@ -94,15 +94,13 @@ type Terms struct {
 	byReplica map[uint64]uint64
 }
 
-// Answer returns a follower's answer to a round, or nil if it has none.
-func (ts *Terms) Answer(m *wire.Confirm) *wire.Confirm {
+// Answer turns a round's question into a follower's answer, and reports whether it has one.
+func (ts *Terms) Answer(m *wire.Confirm) bool {
 	ts.mu.RLock()
 	current, shown := ts.byReplica[m.To]
 	ts.mu.RUnlock()
-	if !shown {
-		return nil
-	}
-	return &wire.Confirm{From: m.To, To: m.From, Term: m.Term, Round: m.Round, Ack: true, Current: current}
+	m.From, m.To, m.Ack, m.Current = m.To, m.From, true, current
+	return shown
 }
 
 func (r *replica) showTerm() {

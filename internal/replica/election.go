@@ -79,7 +79,7 @@ func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
 		}
 		r.probing = r.probing || w.Reject
 	}
-	r.step(decode(w))
+	r.step(r.decode(w))
 }
 
 func (r *replica) receiveVote(w *wire.RaftMessage) {
@@ -105,7 +105,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	if r.gate != nil && candidate.before(r.gate.floor()) {
 		return
 	}
-	r.step(decode(w))
+	r.step(r.decode(w))
 	if !candidate.before(r.lastEntry()) {
 		r.campaignAt = max(r.campaignAt, now+r.backoff) // Give it time to win.
 	} else if preVote && r.backoff == campaignWait {

@@ -5,15 +5,18 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// outgoing is reused for every Raft message of a lane.
+// outgoing is reused for every Raft message and every round of a lane. None is for its own node.
 type outgoing struct {
 	envelope wire.Envelope
 	body     wire.Envelope_Raft
 	message  wire.RaftMessage
 	entries  []*wire.RaftEntry
+	round    wire.Envelope_Confirm
+	confirm  wire.Confirm
 }
 
 func (r *replica) sendRaft(m *raftpb.Message) {
@@ -47,14 +50,41 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	}
 }
 
-// decode makes a Raft message whose fields point into w.
-func decode(w *wire.RaftMessage) *raftpb.Message {
-	both := &struct {
-		raftpb.Message
-		kind raftpb.MessageType
-	}{kind: raftpb.MessageType(w.Type)}
-	m := &both.Message
-	m.Type, m.To, m.From, m.Term = &both.kind, &w.To, &w.From, &w.Term
+func (r *replica) sendRound(to *api.Member, term, round uint64) {
+	out := &r.set.scratch
+	out.confirm = wire.Confirm{From: r.id, To: to.Replica, Term: term, Round: round}
+	out.round.Confirm, out.envelope.Body = &out.confirm, &out.round
+	r.send(to.Node, &out.envelope)
+}
+
+// lent is reused for what a lane's replicas give to Raft. Raft may keep a message's
+// numbers and its entries. The message itself it keeps only to forward it or to serve
+// a read, and we use neither. A proposal it copies whole.
+type lent struct {
+	message  raftpb.Message
+	kind     raftpb.MessageType
+	proposal raftpb.Entry
+	entries  [1]*raftpb.Entry
+}
+
+func (l *lent) blank(kind raftpb.MessageType) *raftpb.Message {
+	l.kind, l.message = kind, raftpb.Message{Type: &l.kind}
+	return &l.message
+}
+
+// propose is RawNode.Propose, without its garbage.
+func (r *replica) propose(data []byte) error {
+	l := &r.set.lent
+	l.proposal.Data, l.entries[0] = data, &l.proposal
+	m := l.blank(raftpb.MsgProp)
+	m.From, m.Entries = &r.id, l.entries[:]
+	return r.raft.Step(m)
+}
+
+// decode returns a Raft message whose fields point into w. It is valid until the next call.
+func (r *replica) decode(w *wire.RaftMessage) *raftpb.Message {
+	m := r.set.lent.blank(raftpb.MessageType(w.Type))
+	m.To, m.From, m.Term = &w.To, &w.From, &w.Term
 	m.LogTerm, m.Index, m.Commit = &w.LogTerm, &w.Index, &w.Commit
 	m.Reject, m.RejectHint, m.Context = &w.Reject, &w.RejectHint, w.Context
 	if len(w.Entries) == 0 {

@@ -83,6 +83,7 @@ type Set struct {
 	stopping   bool
 	oldDisk    bool
 	scratch    outgoing
+	lent       lent
 }
 
 // NewSet makes an empty set.

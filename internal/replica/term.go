@@ -122,7 +122,7 @@ func (t *term) Background(job func(finish func())) {
 
 func (t *term) flush() {
 	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight || len(t.batches) > 1) {
-		if t.r.raft.Propose(t.batches[0]) != nil {
+		if t.r.propose(t.batches[0]) != nil {
 			return // A hand-over is under way. If it fails, a later flush goes on.
 		}
 		t.entriesInFlight++
@@ -158,7 +158,7 @@ func (t *term) syncedThrough(index uint64) {
 	t.synced = index
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool {
 		if ack.Index <= index {
-			t.r.step(decode(ack))
+			t.r.step(t.r.decode(ack))
 		}
 		return ack.Index <= index
 	})

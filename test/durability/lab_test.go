@@ -61,7 +61,7 @@ func (l *lab) wipe(node int) { must(l.t, os.RemoveAll(l.Nodes()[node].Dir)) }
 // replaceDisk starts a node on an empty disk, and waits until no shard counts on the old one.
 func (l *lab) replaceDisk(node int) {
 	l.t.Helper()
-	before := l.awaitStatus(healthy).Nodes
+	before := l.awaitStatus(settled).Nodes
 	old := before[slices.IndexFunc(before, func(n *api.NodeStatus) bool { return n.Node.Name == l.Nodes()[node].Name })].Node.Id
 	l.Kill(node)
 	l.wipe(node)
@@ -70,7 +70,7 @@ func (l *lab) replaceDisk(node int) {
 		if slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Node.Id == old }) {
 			return fmt.Errorf("node %d is still listed", old)
 		}
-		return healthy(status)
+		return settled(status)
 	})
 }
 

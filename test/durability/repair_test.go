@@ -145,3 +145,27 @@ func TestADiskOlderThanAllOthersRejoins(t *testing.T) {
 		})
 	}
 }
+
+// A is set back to when it shared shards with B and C. B was away, and knows no better. C's
+// store is gone, but it had handed on all that it held, so those two must not go on without it.
+func TestAnOldDiskAndAnAbsenteeReviveNoFormerGroup(t *testing.T) {
+	const d, e = c + 1, c + 2
+	l := newLab(t, 3, 100, "--away-after", "5s")
+	restore := copyRunning(l)
+	l.Kill(b)
+	for range 2 {
+		_, err := l.Add()
+		must(t, err)
+	}
+	l.awaitStatus(holds("n2", 0, 0))
+	l.replaceDisk(c)
+	l.write(100)
+
+	l.kill(a, c, d, e)
+	restore()
+	l.restart(a, b, c)
+	l.probe(longEnough)
+
+	l.restart(d, e)
+	l.recovers(d)
+}

@@ -53,7 +53,7 @@ func (e *end) Receive(_ uint32, frame []byte) error {
 func (e *end) numbers() []uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return slices.Clone(e.received)
+	return slices.Clip(e.received) // A copy of millions would keep Receive from its lock.
 }
 
 func (e *end) knows(nodes ...*api.Node) {

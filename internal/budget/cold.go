@@ -11,31 +11,46 @@ const (
 	// The data is cold from a second in which the process has read so many blocks
 	// of 512 bytes from the disk itself, and not from the page cache.
 	coldBlocks = 256
-	coldFor    = 10 * time.Second
+	// And in which the engine's reads have waited so long. A kernel with memory to spare
+	// also drops a few pages, and those are not worth taking every read off its lane.
+	coldWait = 250 * time.Millisecond
+	coldFor  = 10 * time.Second
 )
 
 // Disk tells whether the node's data has outgrown its memory. The zero Disk says no.
-type Disk struct{ cold atomic.Bool }
+type Disk struct {
+	cold  atomic.Bool
+	until time.Time
+	last  reads
+}
+
+type reads struct {
+	blocks int64
+	waited time.Duration
+}
 
 // Cold reports whether reads have lately had to wait for the disk.
 func (d *Disk) Cold() bool { return d.cold.Load() }
 
-// Watch keeps Cold true to the kernel's accounts, until the context ends.
-func (d *Disk) Watch(ctx context.Context) {
-	before, until := blocksRead(), time.Time{}
+// Watch keeps Cold true to the kernel's accounts and the engine's, until the context ends.
+func (d *Disk) Watch(ctx context.Context, waited func() time.Duration) {
+	d.last = reads{blocksRead(), waited()}
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case now := <-tick:
-			read := blocksRead()
-			if read-before >= coldBlocks {
-				until = now.Add(coldFor)
-			}
-			before = read
-			d.cold.Store(now.Before(until))
+			d.note(now, reads{blocksRead(), waited()})
 		}
 	}
+}
+
+func (d *Disk) note(now time.Time, total reads) {
+	if total.blocks-d.last.blocks >= coldBlocks && total.waited-d.last.waited >= coldWait {
+		d.until = now.Add(coldFor)
+	}
+	d.last = total
+	d.cold.Store(now.Before(d.until))
 }
 
 func blocksRead() int64 {

@@ -108,7 +108,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	hosting, stopHost := context.WithCancel(context.Background())
 	var g errgroup.Group
 	g.Go(func() error {
-		disk.Watch(ctx)
+		disk.Watch(ctx, engine.DiskWait)
 		return nil
 	})
 	g.Go(func() error {

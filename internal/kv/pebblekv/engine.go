@@ -44,6 +44,7 @@ type Engine struct {
 	db     *pebble.DB
 	tables sstable.WriterOptions // for fillers
 	stalls atomic.Uint64
+	waited atomic.Int64
 }
 
 var _ kv.Engine = (*Engine)(nil)
@@ -55,6 +56,7 @@ func Open(cfg Config) (*Engine, error) { return open(cfg, func(*pebble.Options) 
 func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
 	e := &Engine{cfg: cfg}
+	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
 	adjust(options)
 	var err error

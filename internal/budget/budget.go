@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -18,6 +20,10 @@ const MinMemory = 64 << 20
 const (
 	growthPercent = 50
 	maxHeadroom   = 512 << 20
+	// A busy node works towards one collection in this time. It takes small steps,
+	// since the next few collections are slower by the memory that is new to them.
+	wantedPeriod = 10 * time.Second
+	stepPercent  = 6
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
 	minGrowth = 8 << 20
@@ -52,30 +58,47 @@ func Log(memory int64) int64 { return min(memory, 1<<30) }
 
 // PaceCollector lets the heap grow between collections by half of what is live,
 // plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
-// of latency, so a small heap should not have many. It collects sooner to keep
-// the process within its memory, but always lets the heap grow by a sixth, for a
-// process at a hard limit spends its time collecting and falls further behind.
+// of latency, so a node that stays busy gets more, up to a quarter of its memory.
+// It collects sooner to keep the process within its memory, but always lets the heap grow
+// by a sixth, for a process at a hard limit spends its time collecting and falls further behind.
 // GOGC or GOMEMLIMIT in the environment take precedence.
 func PaceCollector(memory int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	pace(memory)
+	pace(cycle{memory: memory})
 }
 
+// cycle is the time from one collection to the next.
+type cycle struct {
+	memory    int64
+	began     time.Time
+	allocated int64 // until then
+	growth    int64
+}
+
+// next returns the cycle that follows.
+func (c cycle) next(now time.Time, allocated, live int64) cycle {
+	wanted := float64(allocated-c.allocated) * float64(wantedPeriod) / float64(now.Sub(c.began)+1)
+	busy := int64(min(wanted, float64(min(c.growth*(100+stepPercent)/100, c.memory/4))))
+	return cycle{c.memory, now, allocated, max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))}
+}
+
+// goal is the heap at which the next collection is meant to end. The runtime's
+// own is wild from the end of a collection until pace has run.
+var goal atomic.Int64
+
 // pace sets the goal of the next collection, and runs again after it.
-func pace(memory int64) {
-	live := liveHeap()
-	debug.SetGCPercent(int(100 * growth(memory, live) / live))
+func pace(ended cycle) {
+	memory, live := ended.memory, max(metric("/gc/heap/live:bytes"), minLive)
+	c := ended.next(time.Now(), metric("/gc/heap/allocs:bytes"), live)
+	goal.Store(live + c.growth)
+	debug.SetGCPercent(int(100 * c.growth / live))
 	overhead := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes") -
 		metric("/memory/classes/heap/free:bytes") - metric("/memory/classes/heap/objects:bytes")
 	debug.SetMemoryLimit(max(memory-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
-	runtime.AddCleanup(new(*byte), pace, memory)
+	runtime.AddCleanup(new(*byte), pace, c)
 }
-
-func liveHeap() int64 { return max(metric("/gc/heap/live:bytes"), minLive) }
-
-func growth(memory, live int64) int64 { return live*growthPercent/100 + min(memory/8, maxHeadroom) }
 
 func metric(name string) int64 {
 	sample := []metrics.Sample{{Name: name}}

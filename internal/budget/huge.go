@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -24,10 +25,9 @@ func UseHugePages(memory int64) (touch func(context.Context)) {
 		ticker := time.NewTicker(touchInterval)
 		defer ticker.Stop()
 		for before := metric("/gc/heap/allocs:bytes"); ctx.Err() == nil; <-ticker.C {
-			allocated, live := metric("/gc/heap/allocs:bytes"), liveHeap()
+			allocated := metric("/gc/heap/allocs:bytes")
 			soon := metric("/memory/classes/heap/objects:bytes") + (allocated-before)*int64(touchAhead/touchInterval)
-			// Not the runtime's own goal, which is wild from the end of a collection until pace has run.
-			pages.touch(min(soon, live+growth(memory, live)) * 9 / 8)
+			pages.touch(min(soon, cmp.Or(goal.Load(), metric("/gc/heap/goal:bytes"))) * 9 / 8)
 			before = allocated
 		}
 	}

@@ -263,10 +263,12 @@ func (s *Set) Save() (evacuate func(segment uint64)) {
 	for _, r := range s.replicas {
 		r.save()
 		saved[r] = r.applied.Index
+		s.Lane.Yield()
 	}
 	return func(segment uint64) {
 		for _, r := range s.replicas {
 			r.log.Evacuate(segment, saved[r])
+			s.Lane.Yield()
 		}
 	}
 }

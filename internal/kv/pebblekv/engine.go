@@ -43,6 +43,7 @@ type Engine struct {
 	cfg    Config
 	db     *pebble.DB
 	tables sstable.WriterOptions // for fillers
+	opened atomic.Bool           // Compactions may begin before db is set.
 	stalls atomic.Uint64
 	waited atomic.Int64
 }
@@ -63,6 +64,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
 		return nil, e.explain(err)
 	}
+	e.opened.Store(true)
 	options.EnsureDefaults()
 	e.tables = options.MakeWriterOptions(len(options.Levels)-1, e.db.TableFormat())
 	filling := cfg.FS.PathJoin(cfg.Dir, fillDir)

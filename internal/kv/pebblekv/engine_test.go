@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -86,4 +87,20 @@ func TestFullDiskIsFatal(t *testing.T) {
 		full.Store(true)
 		e.Flush()
 	})
+}
+
+func TestTablesAreWrittenAtFullSpeedWhileTheEngineIsBehind(t *testing.T) {
+	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
+	must(t, err)
+	defer e.Close()
+	for sublevels := range behindSublevels + 2 {
+		file, err := (&pacedFS{e.cfg.FS, e.behind}).Create("other.sst", vfs.WriteCategoryUnspecified)
+		must(t, err)
+		if _, paced := file.(*pacedFile); paced != (sublevels <= behindSublevels) {
+			t.Errorf("with %d sublevels, paced is %v", sublevels, paced)
+		}
+		must(t, file.Close())
+		fill(e)
+		e.Flush()
+	}
 }

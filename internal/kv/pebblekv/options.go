@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	defaultMemoryBytes = 256 << 20
-	minMemoryBytes     = 8 << 20
-	maxMemtableBytes   = 64 << 20
+	defaultMemoryBytes    = 256 << 20
+	minMemoryBytes        = 8 << 20
+	maxMemtableBytes      = 64 << 20
+	l0CompactionThreshold = 8
 	// Tables go to the disk in small steps, so that a sync of the Raft log
 	// never queues behind megabytes of them.
 	bytesPerSync = 256 << 10
@@ -25,7 +26,7 @@ func (e *Engine) options() *pebble.Options {
 	memory := max(cmp.Or(e.cfg.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	memtable := min(memory/8, maxMemtableBytes)
 	o := &pebble.Options{
-		FS:                 e.cfg.FS,
+		FS:                 &pacedFS{e.cfg.FS, e.behind},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble takes its memtables out of the cache's budget.
@@ -33,7 +34,7 @@ func (e *Engine) options() *pebble.Options {
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
 		// A stall would stop a whole lane, reads included. Slower reads are the lesser evil.
-		L0CompactionThreshold:      8,
+		L0CompactionThreshold:      l0CompactionThreshold,
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              4 * memtable,
 		BytesPerSync:               bytesPerSync,

@@ -1,0 +1,13 @@
+package pebblekv
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// rest sleeps for well under a millisecond, which the runtime's timers cannot.
+func rest(d time.Duration) {
+	ts := unix.NsecToTimespec(int64(d))
+	_ = unix.Nanosleep(&ts, nil) // A signal only ends it early.
+}

@@ -31,6 +31,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
+	"github.com/ledgerline/ledgerline/internal/recent"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -51,7 +52,7 @@ type Options struct {
 	// ChunkRows is how many records a backfill sends at a time, at most.
 	ChunkRows int
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
-	CacheBytes int
+	CacheBytes recent.Size
 }
 
 type machine struct {
@@ -92,7 +93,6 @@ type build struct {
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
-	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastEffect: map[uint32]uint64{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn

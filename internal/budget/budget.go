@@ -27,6 +27,8 @@ const (
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
 	minGrowth = 8 << 20
+	// A larger cache would hold its lane up for over a millisecond when it makes a new map.
+	maxCache = 32 << 20
 	// programBytes is the code, which the runtime does not count.
 	programBytes = 32 << 20
 )
@@ -47,11 +49,11 @@ func DefaultMemory() int64 {
 // Engine is the storage engine's share, for its cache and its write buffers.
 func Engine(memory int64) int64 { return memory * 2 / 5 }
 
-// Cache is what one shard may keep of its latest reads. A node leads up to about a hundred.
-func Cache(memory int64) int { return int(min(memory/2048, 2<<20)) }
-
-// Heads is what one index shard may keep of its first pages. A node leads far fewer of those.
-func Heads(memory int64) int { return 8 * Cache(memory) }
+// Cache is what one of a node's replicas may keep of its latest reads. Mostly only
+// leaders keep any, so about a third of all the shares is used.
+func Cache(memory, replicas int64) int {
+	return int(min(memory/4/max(replicas, 1), memory/32, maxCache))
+}
 
 // Log is how much Raft log to keep on disk. Its index takes a twelfth of that in memory.
 func Log(memory int64) int64 { return min(memory, 1<<30) }

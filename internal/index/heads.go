@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/ledgerline/ledgerline/internal/keys"
+	"github.com/ledgerline/ledgerline/internal/recent"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -26,7 +27,7 @@ const (
 type heads struct {
 	young, old map[string]*ends
 	size       int // of the young
-	limit      int
+	limit      recent.Size
 }
 
 // ends are one value's heads, ascending and descending. Either may be nil.
@@ -49,7 +50,7 @@ type row struct {
 	keyLen, recordAt uint16
 }
 
-func newHeads(limit int) *heads { return &heads{young: map[string]*ends{}, limit: limit} }
+func newHeads(limit recent.Size) *heads { return &heads{young: map[string]*ends{}, limit: limit} }
 
 // apply keeps the heads of an effect's value exact.
 func (hs *heads) apply(e *wire.Effect) {
@@ -85,7 +86,7 @@ func (hs *heads) apply(e *wire.Effect) {
 
 // grow counts more bytes in the young generation, which ages once it is full.
 func (hs *heads) grow(bytes int) {
-	if hs.size += bytes; hs.size > hs.limit/2 {
+	if hs.size += bytes; hs.size > hs.limit.Bytes()/2 {
 		hs.old, hs.young, hs.size = hs.young, map[string]*ends{}, 0
 	}
 }

@@ -31,7 +31,7 @@ func covered() *machine {
 }
 
 func leading(headBytes int) rig {
-	return rig{&leader{machine: covered(), heads: newHeads(headBytes), indexer: &indexer{}}, covered()}
+	return rig{&leader{machine: covered(), heads: newHeads(func() int { return headBytes }), indexer: &indexer{}}, covered()}
 }
 
 func keyAt(value, n int) []byte { return fmt.Appendf(nil, "%04d%05d", value, n) }

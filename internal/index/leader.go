@@ -33,7 +33,7 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
-	l := &leader{machine: m, term: term, heads: newHeads(m.options.HeadBytes), sharing: sharing{}}
+	l := &leader{machine: m, term: term, heads: newHeads(m.options.CacheBytes), sharing: sharing{}}
 	l.Tick()
 	return l
 }

@@ -59,10 +59,9 @@ type Options struct {
 	HotReads int
 	// MaxShare may be lowered, so that even the buckets of a small value have to be asked twice.
 	MaxShare int
-	// HeadBytes bounds what a leader keeps in memory of its values' first pages.
-	HeadBytes int
-	// CacheBytes bounds what a unique index keeps in memory of the values last asked for.
-	CacheBytes int
+	// CacheBytes bounds what a unique index keeps in memory of the values last asked for,
+	// and what another's leader keeps of its values' first pages.
+	CacheBytes recent.Size
 }
 
 type machine struct {
@@ -96,8 +95,6 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/2, defaultHotRate)
 	options.HotReads = cmp.Or(options.HotReads, defaultHotReads)
 	options.MaxShare = cmp.Or(options.MaxShare, schema.MaxLimit)
-	options.HeadBytes = cmp.Or(options.HeadBytes, 16<<20)
-	options.CacheBytes = cmp.Or(options.CacheBytes, 1<<20)
 	m := &machine{id: id, options: options, space: space, state: &wire.IndexState{}, owners: recent.New(options.CacheBytes), races: map[int]*race{}, relaying: sharing{}}
 	wire.MustDecode(m.state, state)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {

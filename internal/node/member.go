@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,6 +59,7 @@ func (n *node) live(ctx context.Context) (err error) {
 		self.Cluster, self.Node.Id = place.Delta.Cluster, place.Node
 		n.transport.SetIdentity(self)
 	}
+	n.countReplicas(place.Delta)
 	return n.serve(ctx, new(topology.View).Apply(place.Delta), logs, engine)
 }
 
@@ -142,18 +144,32 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	case api.Shard_CATALOG:
 		return catalog.Open(space, state, catalog.Options{AwayAfter: n.AwayAfter})
 	case api.Shard_BASE:
-		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, CacheBytes: budget.Cache(n.MemoryBytes)})
+		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, CacheBytes: n.cacheBytes})
 	case api.Shard_INDEX:
 		return index.Open(id, space, state, index.Options{
 			MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate, HotReads: n.HotReads,
-			CacheBytes: budget.Cache(n.MemoryBytes), HeadBytes: budget.Heads(n.MemoryBytes),
+			CacheBytes: n.cacheBytes,
 		})
 	}
 	n.Fatal(fmt.Errorf("shard %d is of kind %d, which this version of Ledgerline does not know", id, kind))
 	return nil
 }
 
+func (n *node) cacheBytes() int { return budget.Cache(n.MemoryBytes, n.replicas.Load()) }
+
+func (n *node) countReplicas(whole *api.Delta) {
+	var count int64
+	self := n.transport.Identity().Node.Id
+	for _, s := range whole.Shards {
+		if slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == self }) {
+			count++
+		}
+	}
+	n.replicas.Store(count)
+}
+
 func (n *node) saveView(whole *api.Delta) {
+	n.countReplicas(whole)
 	if err := n.folder.SaveView(whole); err != nil {
 		n.Fatal(fmt.Errorf("save the copy of the catalog: %w", err))
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type node struct {
 	server    *server.Server
 	// ownAddress is where the gRPC port is bound.
 	ownAddress string
+	// replicas is how many the last saved view gives this node.
+	replicas atomic.Int64
 }
 
 // Run runs a node until the context ends, and then stops it in good order.

@@ -25,7 +25,7 @@ const (
 // goes. It is used by one goroutine.
 type Cache struct {
 	young, old generation
-	maxPages   int // of a generation
+	size       Size
 }
 
 type generation struct {
@@ -37,9 +37,20 @@ type generation struct {
 
 type place struct{ page, at uint32 }
 
-// New makes a cache for about so many bytes of keys and values.
-func New(size int) *Cache {
-	return &Cache{young: generation{places: map[uint64]place{}}, maxPages: max(size/2/pageBytes, 1)}
+// Size says about how many bytes a cache may hold now. A nil one says 1 MiB.
+type Size func() int
+
+// Bytes returns the size.
+func (s Size) Bytes() int {
+	if s == nil {
+		return 1 << 20
+	}
+	return s()
+}
+
+// New makes a cache. If its size falls, it shrinks as it is written.
+func New(size Size) *Cache {
+	return &Cache{young: generation{places: map[uint64]place{}}, size: size}
 }
 
 // Get returns a key's value, which may be empty. It stays valid, and must not be changed.
@@ -65,7 +76,7 @@ func (c *Cache) Set(key, value []byte) {
 	}
 	g := &c.young
 	if n := len(g.pages); n == 0 || len(g.pages[n-1])+size > pageBytes {
-		if n == c.maxPages {
+		if n >= max(c.size.Bytes()/2/pageBytes, 1) {
 			c.old, *g = *g, generation{places: make(map[uint64]place, len(g.places))}
 		}
 		g.pages = append(g.pages, make([]byte, 0, pageBytes))

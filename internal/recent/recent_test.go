@@ -9,7 +9,7 @@ import (
 
 func TestAValueIsNeverStaleAndNeverChanges(t *testing.T) {
 	const size = 8 * pageBytes
-	rng, cache := rand.New(rand.NewPCG(1, 1)), New(size)
+	rng, cache := rand.New(rand.NewPCG(1, 1)), New(func() int { return size })
 	latest, hits := map[string][]byte{}, 0
 	var lent, copied [][]byte
 	for i := range 100_000 {
@@ -47,7 +47,7 @@ func TestAValueIsNeverStaleAndNeverChanges(t *testing.T) {
 }
 
 func TestAKeyInUseOutlivesAStreamOfOthers(t *testing.T) {
-	cache := New(4 * pageBytes)
+	cache := New(func() int { return 4 * pageBytes })
 	cache.Set([]byte("hot"), nil)
 	for i := range 10_000 {
 		cache.Set(fmt.Append(nil, i), make([]byte, 100))

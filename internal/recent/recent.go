@@ -16,7 +16,9 @@ const (
 	// An item is the length of its key (4), that of its value (4), the key and the value.
 	headerBytes = 8
 	// Items lie in pages, so that a cache costs only what it holds, and is never copied to grow.
-	pageBytes = 8 << 10
+	// They get larger as it fills, since the collector has to visit each.
+	pageBytes    = 8 << 10
+	maxPageBytes = 256 << 10
 	// Larger items would push out too many others.
 	maxItemBytes = pageBytes / 4
 )
@@ -33,6 +35,7 @@ type generation struct {
 	places map[uint64]place
 	// They are only appended to, since callers point into them.
 	pages [][]byte
+	bytes int // that the pages take
 }
 
 type place struct{ page, at uint32 }
@@ -75,11 +78,12 @@ func (c *Cache) Set(key, value []byte) {
 		return
 	}
 	g := &c.young
-	if n := len(g.pages); n == 0 || len(g.pages[n-1])+size > pageBytes {
-		if n >= max(c.size.Bytes()/2/pageBytes, 1) {
+	if n := len(g.pages); n == 0 || len(g.pages[n-1])+size > cap(g.pages[n-1]) {
+		if n > 0 && g.bytes >= c.size.Bytes()/2 {
 			c.old, *g = *g, generation{places: make(map[uint64]place, len(g.places))}
 		}
-		g.pages = append(g.pages, make([]byte, 0, pageBytes))
+		next := min(max(g.bytes/8/pageBytes, 1)*pageBytes, maxPageBytes)
+		g.pages, g.bytes = append(g.pages, make([]byte, 0, next)), g.bytes+next
 	}
 	last := len(g.pages) - 1
 	page := g.pages[last]

@@ -43,9 +43,10 @@ type Engine struct {
 	cfg    Config
 	db     *pebble.DB
 	tables sstable.WriterOptions // for fillers
-	opened atomic.Bool           // Compactions may begin before db is set.
-	stalls atomic.Uint64
-	waited atomic.Int64
+	// serving is false until db is set, which a compaction may precede, and while the engine closes.
+	serving atomic.Bool
+	stalls  atomic.Uint64
+	waited  atomic.Int64
 }
 
 var _ kv.Engine = (*Engine)(nil)
@@ -64,7 +65,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
 		return nil, e.explain(err)
 	}
-	e.opened.Store(true)
+	e.serving.Store(true)
 	options.EnsureDefaults()
 	e.tables = options.MakeWriterOptions(len(options.Levels)-1, e.db.TableFormat())
 	filling := cfg.FS.PathJoin(cfg.Dir, fillDir)
@@ -125,7 +126,10 @@ func (e *Engine) Flush() { e.must(e.db.Flush()) }
 
 // Close flushes, so that the next start has little to replay. All snapshots
 // must have been closed.
-func (e *Engine) Close() error { return errors.Join(e.db.Flush(), e.db.Close()) }
+func (e *Engine) Close() error {
+	e.serving.Store(false)
+	return errors.Join(e.db.Flush(), e.db.Close())
+}
 
 // Stats describes the engine. Counters start at Open.
 type Stats struct {

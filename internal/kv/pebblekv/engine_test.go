@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,18 +90,15 @@ func TestFullDiskIsFatal(t *testing.T) {
 	})
 }
 
-func TestTablesAreWrittenAtFullSpeedWhileTheEngineIsBehind(t *testing.T) {
+func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
 	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
 	must(t, err)
-	defer e.Close()
-	for sublevels := range behindSublevels + 2 {
-		file, err := (&pacedFS{e.cfg.FS, e.behind}).Create("other.sst", vfs.WriteCategoryUnspecified)
-		must(t, err)
-		if _, paced := file.(*pacedFile); paced != (sublevels <= behindSublevels) {
-			t.Errorf("with %d sublevels, paced is %v", sublevels, paced)
+	for sublevels, stints := range []time.Duration{3, 3, 3, 3, 3, 2, 1, 0, 0} {
+		if rest := e.restBetweenStints(); rest != stints*stint {
+			t.Errorf("with %d sublevels the rest is %v", sublevels, rest)
 		}
-		must(t, file.Close())
 		fill(e)
 		e.Flush()
 	}
+	must(t, e.Close())
 }

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	defaultMemoryBytes    = 256 << 20
-	minMemoryBytes        = 8 << 20
-	maxMemtableBytes      = 64 << 20
+	defaultMemoryBytes = 256 << 20
+	minMemoryBytes     = 8 << 20
+	// Every few flushes end in a rewrite of the levels below, so larger memtables save most
+	// of the compactions. The price is that a restart has more of the Raft log to replay.
+	maxMemtableBytes      = 256 << 20
 	l0CompactionThreshold = 8
 	// Tables go to the disk in small steps, so that a sync of the Raft log
 	// never queues behind megabytes of them.
@@ -26,7 +28,7 @@ func (e *Engine) options() *pebble.Options {
 	memory := max(cmp.Or(e.cfg.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	memtable := min(memory/8, maxMemtableBytes)
 	o := &pebble.Options{
-		FS:                 &pacedFS{e.cfg.FS, e.behind},
+		FS:                 pacedFS{e.cfg.FS, e},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble takes its memtables out of the cache's budget.

@@ -4,4 +4,4 @@ package pebblekv
 
 import "time"
 
-func rest(d time.Duration) { time.Sleep(d) }
+func sleep(d time.Duration) { time.Sleep(d) }

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// rest sleeps for well under a millisecond, which the runtime's timers cannot.
-func rest(d time.Duration) {
+// sleep lasts well under a millisecond, which the runtime's timers cannot.
+func sleep(d time.Duration) {
 	ts := unix.NsecToTimespec(int64(d))
 	_ = unix.Nanosleep(&ts, nil) // A signal only ends it early.
 }

@@ -169,3 +169,19 @@ func TestAnOldDiskAndAnAbsenteeReviveNoFormerGroup(t *testing.T) {
 	l.restart(d, e)
 	l.recovers(d)
 }
+
+// Nothing answers any more at the addresses that the copy knows.
+func TestAnOldDiskFindsItsClusterByThePeersThatItIsGiven(t *testing.T) {
+	l := newLab(t, 3, 100, "--away-after", "5s")
+	restore := copyRunning(l)
+	for node, name := range []string{"n1", "n2", "n3"} {
+		_, err := l.Add()
+		must(t, err)
+		l.Kill(node)
+		l.awaitStatus(holds(name, 0, 0))
+	}
+	restore()
+	l.restart(a)
+	l.awaitStatus(holds("n1", 6, 9))
+	l.verify()
+}

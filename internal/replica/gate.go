@@ -74,15 +74,18 @@ func (r *replica) newestGroup() *wire.Group {
 	return r.applied.Group
 }
 
-// gateVoters returns the other voters of the newest group known, and any that may have joined it.
+// gateVoters returns the other voters of the newest group known, any that may have joined it, and one that has only just left.
 func (r *replica) gateVoters() (others []*api.Member) {
 	group, plan := r.newestGroup(), r.set.View().Shard(r.shard)
 	voters := group.Voters
 	if len(voters) == 0 {
 		voters = plan.GetMembers()
 	}
+	dropped := func(m *api.Member, placementVersion uint64) bool {
+		return plan != nil && plan.Version >= placementVersion && memberOf(plan.Members, m.Replica) == nil
+	}
 	add := func(m *api.Member, placementVersion uint64) {
-		if plan != nil && plan.Version >= placementVersion && memberOf(plan.Members, m.Replica) == nil {
+		if dropped(m, placementVersion) {
 			// It was removed and has deleted itself, though all who are left may have
 			// forgotten that. The catalog's members include whoever took its place.
 			others = r.addOthers(others, plan.Members...)
@@ -98,6 +101,11 @@ func (r *replica) gateVoters() (others []*api.Member) {
 		for _, change := range r.gate.promoted[v.Replica] {
 			add(change.Member, change.PlacementVersion)
 		}
+	}
+	// It may not have applied its removal, and be campaigning with a vote that this disk has
+	// forgotten. Once the removal is sealed its log is too short, and then the catalog drops it.
+	if m := group.Removed; m != nil && !dropped(m, group.PlacementVersion) {
+		others = r.addOthers(others, m)
 	}
 	return others
 }

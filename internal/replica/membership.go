@@ -64,6 +64,8 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 		group.Voters = append(group.Voters, change.Member)
 	case raftpb.ConfChangeAddLearnerNode:
 		group.Learners = append(group.Learners, change.Member)
+	case raftpb.ConfChangeRemoveNode:
+		group.Removed = memberOf(old.Voters, change.Member.Replica)
 	}
 	r.applied.Group = group
 	r.raft.ApplyConfChange(cc)

@@ -409,8 +409,10 @@ type Group struct {
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The newest Shard object that a change was made by.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The voter that the last change removed, if it did.
+	Removed       *api.Member `protobuf:"bytes,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -469,6 +471,13 @@ func (x *Group) GetPlacementVersion() uint64 {
 		return x.PlacementVersion
 	}
 	return 0
+}
+
+func (x *Group) GetRemoved() *api.Member {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
 }
 
 // GroupChange is the context of a Raft configuration change.
@@ -1342,12 +1351,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x06 \x01(\x04R\acurrent\":\n" +
 	"\x06Tenure\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\"\xac\x01\n" +
+	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\"\xdd\x01\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"i\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12/\n" +
+	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\"i\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"w\n" +
@@ -1464,21 +1474,22 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	17, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
 	17, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	17, // 3: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	5,  // 4: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	18, // 5: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 6: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	5,  // 7: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 8: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	12, // 9: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
-	11, // 10: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
-	0,  // 11: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
-	12, // 12: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	17, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	5,  // 5: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	18, // 6: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	5,  // 7: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	5,  // 8: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 9: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	12, // 10: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
+	11, // 11: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
+	0,  // 12: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
+	12, // 13: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

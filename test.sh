@@ -43,7 +43,7 @@ check_planted() {
 
 # Many tests start clusters of processes, so few packages run at once on a small machine.
 check_tests() {
-  go test -race -timeout 30m -p "$((($(getconf _NPROCESSORS_ONLN) + 3) / 4))" ./...
+  go test -race -timeout 30m -p "$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4))" ./...
 }
 
 # Puts a Python on the path that has the tools, and the client as a user would install it.

@@ -93,9 +93,12 @@ func (p *Poller) Readable() <-chan struct{} {
 	return p.readable
 }
 
-// Poll reads the sockets that have something, and never waits.
+// Poll reads the sockets that have something. It never waits, not even for another
+// Poll, whose thread may have lost its CPU. What is left unread keeps Readable signalled.
 func (p *Poller) Poll() {
-	p.mu.Lock()
+	if !p.mu.TryLock() {
+		return
+	}
 	defer p.mu.Unlock()
 	for _, event := range p.events[:ready(uintptr(p.sockets), p.events[:])] {
 		c := p.conns[event.Fd]

@@ -248,7 +248,8 @@ func (k *call) send(link *link, detour bool, now time.Time) error {
 	}
 	k.request.TimeoutMs, k.request.Detour = uint32(k.lastSend.Sub(now).Milliseconds())+1, detour
 	if write := k.request.Write; write != nil {
-		write.Retry = k.uncertain()
+		// A try that is marked as a retry has its refusal logged, so that one ends the call.
+		write.Retry = k.uncertain() || k.refusals > 0
 	}
 	id, err := link.send(&k.request, k.events, now)
 	if err == nil {

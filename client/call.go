@@ -25,8 +25,6 @@ const (
 	// slowAfter is when a call doubts a leader that is alive: it may be cut off
 	// from the other replicas, though not from us.
 	slowAfter = 150 * time.Millisecond
-	// followerGets is how long a follower that is asked first has a call to itself.
-	followerGets = 20 * time.Millisecond
 	// freeHops is how many hints a call follows without a pause. During a
 	// handover two nodes may each name the other.
 	freeHops = 2
@@ -68,8 +66,8 @@ type call struct {
 	slowAt, restUntil, lastSend, deadline time.Time
 	hops, failures, refusals              int
 	hedged                                bool
-	// headStart says that the leader is spared only while a follower has the call.
-	headStart bool
+	// picked is the follower that has the call to itself, or nil.
+	picked *link
 	// inDoubt says that a try which is no longer out may have been received.
 	inDoubt bool
 	// setback is the latest reason why there is no answer yet.
@@ -134,6 +132,9 @@ func (k *call) run(ctx context.Context, locate locator, retry bool) (*api.Direct
 		}
 		k.inDoubt = k.inDoubt || retry
 		now := time.Now()
+		if k.picked != nil && (k.picked.suspect.Load() || k.tryAt(k.picked.node) < 0) {
+			k.picked, k.restUntil = nil, time.Time{}
+		}
 		belief := k.route.belief.Load()
 		if err := k.tryLeader(belief, now); err != nil {
 			return nil, err
@@ -215,11 +216,11 @@ func (k *call) tryLeader(belief *belief, now time.Time) *api.Error {
 }
 
 // tryPicked sends the first try to a follower, if the pick falls on one that is well.
-// The leader gets its own as soon as that one fails, or is slow.
+// The leader gets its own once that has ended, or the follower is suspect or slow.
 func (k *call) tryPicked(now time.Time) {
 	node := k.shard.Members[int(k.target.pick)%len(k.shard.Members)].Node
 	if link := k.client.link(node); node != k.route.belief.Load().leader && !link.suspect.Load() && k.send(link, false, now) == nil {
-		k.restUntil, k.headStart = now.Add(followerGets), true
+		k.picked, k.restUntil = link, k.slowAt
 	}
 }
 

@@ -11,9 +11,6 @@ import (
 func (k *call) settle(e event) (*api.DirectReply, *api.Error) {
 	at := k.tryAt(e.link.node)
 	k.tries = slices.Delete(k.tries, at, at+1)
-	if k.headStart {
-		k.headStart, k.restUntil = false, time.Time{}
-	}
 	if e.lost != nil {
 		k.inDoubt = k.inDoubt || e.received
 		k.setback = e.lost

@@ -1,9 +1,10 @@
 # Hundreds of processes, and hundreds of machines
 
 **In short.** The largest cluster that ran had 300 one-core machines, and the most data was 20 million records, on 275 of them. There was no wrong
-answer and no collapse. 300 machines kept the limits at 8,000 operations a second, and answered 180,000 of 200,000 far outside them. That misses the goals by far.
-**900 machines never ran.** Once we asked for them, and after 18 minutes none could be started. The second time 320 took 12 minutes to start, which left
-no time for more. The machines, the raw results and the plots are in [bench/results/scale](../bench/results/scale/README.md).
+answer and no collapse. In the last of three runs, 300 machines kept the limits at 16,000 operations a second, went through their faults unaided, and answered 184,000 of
+200,000 far outside the limits. That misses the goals for speed by far.
+**900 machines never ran.** Once we asked for them, and after 18 minutes none could be started. Starting 300 takes 12 minutes, and three runs of that size used up what we had set aside for the large one.
+The machines, the raw results and the plots are in [bench/results/scale](../bench/results/scale/README.md).
 
 ## The problem: packets
 
@@ -25,7 +26,7 @@ In the first run on 300 machines no rate kept the limits, and an index leader's 
 
 We did not build refreshes that ride on marks: at 33,000 a second a pair has a mark only every 2 s. Nor machines of their own for index leaders: at 300 that doubles up the base leaders instead.
 
-| 300 machines, leading a shard of | Idle, at first | Idle | 8,000 a second | 33,000 | 100,000 |
+| The second run on 300 machines, leading a shard of | Idle, at first | Idle | 8,000 a second | 33,000 | 100,000 |
 |---|--:|--:|--:|--:|--:|
 | `open_by_merchant` | 41% | 15%, 870 | 28%, 1,530 | 55%, 3,640 | 94%, 7,450 |
 | `by_email` | 22% | 11%, 520 | 29%, 1,730 | 70%, 5,010 | 97%, 9,620 |
@@ -42,13 +43,23 @@ median was 48% over half a minute of 33,000 to 50,000, and memory 17 to 19% of 4
 | 30 | 69 ms | 315 | none | 16,000 | 530 | 41,000 of 50,000 | 1,360 |
 | 100 | 36 ms | 672 | none | 33,000 | 330 | 49,500 of 50,000, the most offered | 495 |
 | 300 | 7.4 ms | 126 | 8,000 | 50,000 | 170 | 241,000 of 330,000 | 810 |
+| 300, the last run | 4.5 ms | | 16,000 | 50,000 | 170 | 257,000 of 330,000 | 860 |
 
-The goal was 1,100 a machine within the limits, and at 300 machines 80% of the figure at 30. We have 27, from one run of 6 s; the run before it, at 2,000 a second, broke the
-limit on writes. By the looser measures, 300 machines have 31% and 60% of what 30 have.
+The goal was 1,100 a machine within the limits, and at 300 machines 80% of the figure at 30. We have 53, in three runs of 6 s. By the looser measures, 300 machines have 31% and 63% of what 30 have.
+The last run's machines were a third less busy at each rate than the second's, so little of its gain is the code's.
 
-**Where it stops.** First at the busiest leader of `open_by_merchant`, which we take to have the top merchant. It is 88% busy at 16,000 a second, and causes the tail of `list` from there on. No merchant was spread: none reached `--hot-rate`, which is set
-for a fast core. Then at the 16 leaders of `by_email`, from 50,000, and at all 80 index leaders by 100,000. More machines relieve none of those. Beyond that batches grow, so answers still
-rise. At 330,000 the generators fell behind, and we went no higher. A run with a lower `--hot-rate` was lost to broken tunnels.
+**Where it stops.** First at the busiest leader of `open_by_merchant`, which we take to have the top merchant. In the last run it was 83% busy at 33,000 a second, when the median base leader was 25%.
+By 100,000 the median leader of `by_email` was 86% busy, and of `open_by_merchant` 72%. More machines relieve none of those. Beyond that batches grow, so answers still
+rise. At 330,000 the generators fell behind, and we went no higher. Ten seconds later the limits held again at 16,000.
+
+| Tried in the last run, once each; p99 in ms | 16,000 | 33,000 | 50,000 | |
+|---|--:|--:|--:|---|
+| `login`, all to the leaders of `by_email` (037de14) | 6.4 | 22 | 38 | Their machines were 46% busy at 33,000, the busiest 83%. |
+| `login`, **shared with the followers** by the value's hash | 6.3 | 8.0 | 25 | 35% and 60%. Kept, where a cluster has more nodes than the index has shards. An unknown email takes one more round trip. |
+| `list`, no merchant spread | 4.9 | 28 | 50 | Kept. |
+| `list`, with `--hot-rate 1000 --hot-reads 300` | | 70 and 75 | 106 | Five merchants were spread, up to 8 wide. We had expected this to relieve the top leader, but the busiest was then 90% busy: gathering a page costs more packets than the writes did. |
+
+As measured, a lookup also went to the leader after 20 ms. That would double the work of a slow cluster, so it now waits until the follower is suspect, or for 150 ms.
 
 **With 20 million records,** on 275 machines, lookups were much the same: a p99 of 12.5 ms for `login` and 7.8 for `list` at 8,000 a second. `close` had 146, which we did not explain. Of 200,000 a second, 147,000
 were answered, and 151,000 with `by_status` being built; the rest were mostly refused, and a new order took 10 s or more to be listed. Between those two runs, 16,000 were served with a p99 of 28 ms for `list`. The checker ran
@@ -56,19 +67,18 @@ through the second and passed, with 10,295 calls. The build scanned 500,000 rows
 
 ## Faults on 300 machines
 
-At 16,000 a second, with 2,350 token queries a second among them, and 1.6 million orders:
-- One base leader lost power and another was frozen. In the next 10 s, 0.01% of the worst kind failed or took over 250 ms (goal: 1%). Uninvolved lookups had a p99 of 41 ms (goal: 20), as they had before the fault.
-- `by_status` was built in 23 s with that machine down. The p99 of lookups was up to 470 ms for its first two seconds, and then unchanged. Once it was ready, with status=open over 18 buckets, a new order was
-  listed within about 100 ms. We have no figure for the page of `status` itself; in the first run on 300 machines a match was visible within 1.1 s.
-- A zone was cut off for 16 s, with the catalog's leader in it. Requests failed for one second, and service was normal after three.
-- **Healing went worse than the cut.** For 10 s up to 94% of `list` failed. We think that leaders moved back before their machines could reach everyone. Then 6 to 10% went on failing, as the tunnels of three
-  machines stayed broken in part, until we drained those. So service did **not** return unaided.
-- The catalog's preferred leader then lost power, which changed nothing for clients. Its machines stayed under half busy, except for some seconds after the healing (76% at most) and at that restart.
-- The generator found no wrong answer, and the checker none in 32,279 calls. **The checker's run failed all the same:** eight calls of its audit got no answer. Its own machine had broken tunnels, and we had begun an
-  overload meanwhile, so we cannot say which was the cause.
+The last run, at 16,000 a second with 2,350 token queries a second among them, and 1.7 million orders:
+- One base leader lost power and another was frozen. Nothing failed, and in the next 5 s the lookups' p99 was 6.9 ms. Then `by_status` began to be built, and its first second was slow for everyone. Over the whole 10 s, 0.9% of the worst
+  kind took over 250 ms (goal: 1%), and the p99 was 37 ms for `login` and 10 for `list` (goal: 20, for those that do not involve the lost machines; we set the generator's mark 10 s early, so it did not count those apart).
+- `by_status` was built in 11 s with that machine down. Later, with status=open over 18 buckets, its page had a p99 of 49 ms, and a match was visible within 79 ms. At 33,000 a second those were 113 and 202 ms.
+- A zone was cut off for 20 s, with the catalog's leader in it. 22 requests failed, in the first two seconds.
+- **Healing still costs more than the cut,** but service returns unaided. When leaders moved back, 5 s after the healing, 4,500 requests failed in five seconds: a third of `list` in the worst one. None failed
+  afterwards, although the tunnels of two machines stayed broken in part. We followed one index leader: 137 of its dials went unanswered for 3 s. These tunnels are made when first used, and it needed hundreds at once.
+- The catalog's first node then lost power, which changed nothing for clients. The catalog's machines were at most 32% busy, over any 2 s.
+- The generator found no wrong answer. The checker found none in 46,862 calls, and its audit passed once the two machines had been started again.
 
-**A gap that this showed.** A leader that reaches a follower, but not the clients or the other shards, goes on leading. That happened at least three times by itself. Its shards were out of service until we stopped or drained it,
-and the first time `status` said that all was well. Clients take no detour through another node, and nothing moves a leader for being unreachable.
+**The run before did not recover.** After its healing up to 94% of `list` failed for 10 s, and then 6 to 10% until we drained three machines. Its audit got no answer to eight calls.
+Leaders that reached a follower, but not their callers, went on leading. That led to [detours](detours.md).
 
 **Adding machines.** 18 joined 6 at 6,000 a second, and had their share of replicas and leaders after 18 s. 0.05% of requests were refused. The p99 of `list` was 150 to 390 ms before, 800 in the worst second, and about 50 afterwards.
 The highest rate with under 1% errors rose from 8,000 to 33,000. The 6 had collapsed under overload, to 2,700 of 50,000; that was before the present admission. An earlier try, from 6 two-core machines to 12, had raised nothing.
@@ -111,4 +121,5 @@ since a source refused to verify an index that was ready. b59b4e3 fixed that.
 An earlier try had starved its machine. Reading the router, we found that it makes such a state worse: each call that had waited 100 ms asked another replica at every tick.
 Now at most 16 shards are doubted at a tick, by one call each.
 
-**What to try next:** moving a leader that others cannot reach; handing leadership back slowly after a cut; a `--hot-rate` that follows the machine; more shards for `by_email`.
+**What to try next:** let a node open its links before it gets leadership back; let followers answer pages, so that the top merchant has three machines; place replicas on fewer
+partners, since at 30 machines a nearly idle node has 2,000 packets a second.

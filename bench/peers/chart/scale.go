@@ -65,7 +65,7 @@ func drawFaults(dir string) error {
 		return err
 	}
 	f := newFigure("Faults at 16,000 a second on 300"+machinesNote,
-		"seconds. 10: power loss and a freeze. 25 to 48: a build. 59 to 75: a zone is cut off,\nand the tunnels of three machines stay broken. 95: a machine of the catalog loses power.", "p99, ms; 60000 stands for errors")
+		"seconds. 20: power loss and a freeze. 25 to 36: a build. 75 to 95: a zone is cut off.\n100: its leaders return. 135: a machine of the catalog loses power.", "p99, ms; 60000 stands for errors")
 	f.Y.Scale, f.Y.Tick.Marker = plot.LogScale{}, ticks(10, 30, 100, 300, 1000, 3000, 10_000, 60_000)
 	for _, kind := range []report.Kind{report.Login, report.List, report.Close} {
 		var points plotter.XYs

@@ -30,8 +30,15 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | An index leader that could fetch but not log won a new lease every few seconds. | In a long outage, closes were held up again and again. | A shard whose log stands still asks for no lease. | `TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce` |
 | A leader was lost just after it had removed a follower. Only that follower knew the removal to be committed, and it had the longest log. It could not campaign, and the others needed its vote. | A shard had no leader, 1 in 110,000. | A refused pre-vote names the last change of the group as committed. | `TestSchedules`, in a long run |
 
-Most of these are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
-argued to be safe. The last seven appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
+The next two appeared within 5,000 schedules once a schedule could lose one disk after another. Both lost acknowledged writes, though only one disk was lost at a time.
+
+| What was wrong | How it showed | The fix | What holds it |
+|---|---|---|---|
+| A disk was older than the replacement of both its partners. Their names answered with other stores, so its gate waited for neither, and opened with no answer at all. It was still a voter, and elected a replica that was behind. | Replicas differed, 7 in 2,000 of the schedules that replace every disk in turn. | A store is gone only once the catalog says so, and then all the catalog's members must answer. | planted `lost-store-excused` |
+| One partner had been replaced, and the other had been away and rebuilt elsewhere. The old disk and the absentee came back together, and revived their former group. | Two leaders in a term, or replicas that differed: 7 more of those 2,000. On real processes, acknowledged accounts were denied. | The same. Our first idea, to excuse a lost store only if it is the only one, mended just the row above. | `TestAnOldDiskAndAnAbsenteeReviveNoFormerGroup` |
+
+Most of the earlier ones are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
+argued to be safe. The last seven of them appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
 the short run in CI: those without a test of their own are held only by a long one.
 
 ## Found by a hostile review
@@ -86,8 +93,14 @@ A third review read the pledges, before any long run. These were found by argume
 | Chunks of dropped builds were still sent, and each held one of its lane's three background slots until it timed out. | After several rebuilds in a row, all builds stood at 54% for minutes on an idle cluster. | A chunk whose build has gone is not begun. | `TestNoChunkIsSentForABuildThatTheCatalogHasDropped` |
 | A lane ran one scan at a time, and held its place through each wait for an index shard that was down, and then rested. With 30 small shards to a lane, one pass took minutes. | A build was not done in 3 minutes (seed 6007, `39569ab`; three runs at `b750681` had ended so too). The cause was read from the code. | A scan's short last chunk gives up its place before it is sent. | Chaos with 300 shards |
 | A base leader fell between delivering the end of its scan and logging it. The index became ready, so the scan was never taken up again, and that shard refused `index verify` and repairs for good. Queries were right. | The audit got `index_not_ready`, on 150 and on 900 processes, where a starved machine changes leaders often. | A ready build counts as scanned. | `TestAnIndexCanBeRepairedThoughASourceNeverLoggedTheEndOfItsScan` |
-| A node remembered for its whole run that its disk had been old. The rule that then leaves a replaced voter to an operator also kept its pledges from lapsing, long after the repair. | Three shards waited for an emptied disk (seed 9112, `401eaaa`). The simulation loses one disk in a schedule, so it could not have found this. | A pledge lapses whenever its witness's store is lost. | `TestAPledgeEndsWithItsWitnessesDisk` |
-| A node's old disk knew only stores that had all been replaced since. It had no replicas left, so nobody called it. | It never rejoined (seed 9523, `ed306ad`). | **Not fixed.** A greeting shows it a store of its own cluster, which it could ask for the catalog. | Nothing |
+| A node remembered for its whole run that its disk had been old. The rule that then leaves a replaced voter to an operator also kept its pledges from lapsing, long after the repair. | Three shards waited for an emptied disk (seed 9112, `401eaaa`). The simulation then lost one disk in a schedule, so it could not have found this. | A pledge lapses whenever its witness's store is lost. | `TestAPledgeEndsWithItsWitnessesDisk` |
+| A node's old disk knew only stores that had all been replaced since. It had no replicas left, so nobody called it. | It never rejoined (seed 9523, `ed306ad`). | It asks the strangers that it meets for the catalog. | `TestADiskOlderThanAllOthersRejoins`; `TestSchedules` |
+
+## Found on 300 machines
+
+| What was wrong | How it showed | The fix | What holds it |
+|---|---|---|---|
+| A leader that reached a follower, but not its callers, kept its shard out of service. | After a zone healed pair by pair, calls went on failing. No answer was wrong. | [Detours](detours.md). | `TestEveryCallSucceedsWhileALinkIsCut`; planted `no-detour` and `detour-denies-write` |
 
 ## Found on real processes, by `test/durability`
 

@@ -11,7 +11,8 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 - *Replicas are compared as they apply,* entry by entry, besides the check of the clients' history. A lost command shows at the next election, even
   if no client would have read it.
 - *A cluster that does not settle is a failure.* That check found more bugs than all the promises together.
-- *One disk is lost in a schedule at most.* An old copy may be from any instant, and meets cuts of one link, staggered cuts and resets. While
+- *One disk is lost at a time.* At first that meant one in a schedule, which hid four bugs (`bugs.md`). Now about a third of the schedules go on once the cluster is
+  repaired, and lose another. In 8%, each machine in turn gets an empty disk, until the last gets an old one. That raised the cost to about 140 ms. An old copy may be from any instant, and meets cuts of one link, staggered cuts and resets. While
   the gate relied on witnesses, the simulation steered around the window that they left, and so missed two losses that real processes found.
 - *Two machines take turns at being away,* since a pledge matters only if it is given, outlived and then leaned on. The gate's and the pledges'
   messages may also come seconds late, twice, or to a later run, which is worse than the transport does.
@@ -29,9 +30,12 @@ or four things to coincide. `internal/sim` runs the real host, Raft, log, catalo
 The fourth change also found five real bugs in the next 12,000 schedules, after 8,000 had passed.
 
 A pledge that sets no floor was planted too, and dropped: several thousand schedules did not show it, since a witness that can take a
-pledge mostly has the entries a moment later. Only the model holds that rule. Three bugs in unlogged marks went the same way, after 45 s of
+pledge mostly has the entries a moment later. Three bugs in unlogged marks went the same way, after 45 s of
 schedules each: a mark that is not confirmed, one that counts though it is from an earlier term, and a lease granted over such a mark. `model/lease.pml`
 finds all three, and so do `TestAMarkCountsOnlyOnceItsLeaderIsConfirmed` and `TestAMarkThatDiedWithItsLeaderLetsNoRowThrough`.
+
+All four are now planted again, and caught. For the pledge, a fault sets the disk back at the instant that a witness which is behind gets it (seed 9). For the marks
+we stopped waiting for a client to ask for the very row: every removal of an entry is held to every lease, and every mark to the latest term (seeds 69, 139 and 1,113).
 
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
 being handed over or a link was still stalled, and chose a dead node five times running. It allowed a base shard one wait for a dead index shard, where the design has one for each of its leaders.

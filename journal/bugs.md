@@ -41,6 +41,12 @@ Most of the earlier ones are about replicas that are added, moved or lost. `mode
 argued to be safe. The last seven of them appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
 the short run in CI: those without a test of their own are held only by a long one.
 
+## Found by the model of a move
+
+| What was wrong | How it showed | The fix | What holds it |
+|---|---|---|---|
+| A voter that had not applied its own removal campaigned, and got a vote from a replica whose disk then went back. That replica's gate asked only the new group, so it missed the term, and helped the old leader to commit. The candidate then won without that entry. | Spin, in 27 steps. No schedule has shown it: the disk must be restored within one candidacy, between a removal and its seal. | The gate asks the voter that was last removed too, until the catalog has dropped it. | `model/moves.pml` only |
+
 ## Found by a hostile review
 
 Someone who had not written the core read it against the design. Each finding was first shown by a failing test.

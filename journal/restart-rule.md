@@ -22,7 +22,7 @@ The rule itself is in `docs/design.md`, section 2, and in `internal/replica/gate
    counts as committed before its leader has synced it.
 2. *Two leaders.* D has been promoted and knows it; B and C have the entry but do not know that it is committed. A votes for D,
    forgets, asks only B and C, and votes for C in the same term. Now the voters asked include those in unapplied entries.
-   The model's voters are fixed, so this one is argued only.
+   That model's voters are fixed. `model/moves.pml`, below, breaks without this rule.
 
 **What holds,** with three voters, one disk that goes back to any earlier state, and further restarts of any node:
 
@@ -67,6 +67,11 @@ pledges wait. So a node now answers its health checks only once it has had its a
 A review of the first draft found that a pledge must carry the group as well: A and B may have promoted a fourth voter behind C's back.
 The simulation found that a pledge must lapse by the catalog's word: a replica that ignores its leader never applies its witness's removal.
 A fault test found that a new run, which presumes its peers alive, asked for release at once, and was without a pledge until it knew better.
+
+**Under a move.** `model/moves.pml` promotes one replica and removes another, while one pledges and loses its disk. Its first run found a hole
+(`bugs.md`). With that mended it holds in 13 million states, and breaks without each of six rules. Its scope is small: one leader does the whole move,
+the next term only elects, and no store is replaced. With a pledge it has one candidate, and the disk goes back only to its first state; a wider scope did not finish.
+The check that a witness may have been removed (`mayHaveLapsed`) is not needed in that scope, and so is argued only.
 
 **A wrong guess.** The first run with three terms reported a lost write. The model was wrong: it counted an old entry as committed
 from its own term on, when it was committed only in a later one.

@@ -35,7 +35,8 @@ schedules each: a mark that is not confirmed, one that counts though it is from 
 finds all three, and so do `TestAMarkCountsOnlyOnceItsLeaderIsConfirmed` and `TestAMarkThatDiedWithItsLeaderLetsNoRowThrough`.
 
 All four are now planted again, and caught. For the pledge, a fault sets the disk back at the instant that a witness which is behind gets it (seed 9). For the marks
-we stopped waiting for a client to ask for the very row: every removal of an entry is held to every lease, and every mark to the latest term (seeds 69, 139 and 1,113).
+we stopped waiting for a client to ask for the very row: every removal of an entry is held to every lease, and every mark to the latest term 
+(seeds 69, 139 and 1,113). The last then hid until seed 15,431 after other changes, so the answers to marks are now delayed across a hand-over (seed 172).
 
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
 being handed over or a link was still stalled, and chose a dead node five times running. It allowed a base shard one wait for a dead index shard, where the design has one for each of its leaders.

@@ -18,7 +18,7 @@ func (w *world) planFaults(within time.Duration) {
 	clockFault := oneOf(w.schedule, w.jumpClock, w.suspendOne)
 	all := []func(){
 		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
-		w.cutPair, w.healRaggedly, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
+		w.cutPair, w.healRaggedly, w.handOverLate, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
 	}
 	kinds := make([]func(), between(w.schedule, 1, 8))
 	for i := range kinds {
@@ -262,7 +262,13 @@ func (w *world) addNoise() {
 }
 
 func (w *world) addEchoes() {
-	w.raise("the gate's messages come late, or again", 2*longest, &w.echoes)
+	w.raise("the messages of gates and marks come late, or again", 2*longest, &w.echoes)
+}
+
+// handOverLate has a new leader speak before its predecessor's last answers arrive.
+func (w *world) handOverLate() {
+	w.addEchoes()
+	w.inject(time.Second/2, w.stopGently)
 }
 
 func (w *world) slowLinks() {

@@ -99,21 +99,25 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 // echo delivers some of a frame's messages about the gate and pledges much later,
 // to whichever run is there by then, and returns what is to be delivered now.
 // That is worse than the real transport does, but those rules claim to need no order.
+// The answers to marks come late too, though in time for their callers.
 func (p *process) echo(to *machine, data []byte) []byte {
 	var frame wire.Frame
 	wire.MustDecode(&frame, data)
 	node := to.disk.node
 	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
-		if e.GetGateQuery() == nil && e.GetGateAnswer() == nil && e.GetPledgeStep() == nil || p.chance(50) {
+		within := longest
+		if e.GetReply().GetMarkedInTerm() != 0 {
+			within = time.Second / 2
+		} else if e.GetGateQuery() == nil && e.GetGateAnswer() == nil && e.GetPledgeStep() == nil || p.chance(50) {
 			return false
 		}
 		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}})
-		p.after(between(p.schedule, 0, longest), func() {
+		p.after(between(p.schedule, 0, within), func() {
 			if q := p.processOf(node); q != nil && !p.healed {
 				q.do(func() { q.receive(p.node, late) })
 			}
 		})
-		return p.chance(30)
+		return within < longest || p.chance(30)
 	})
 	return wire.Encode(&frame)
 }

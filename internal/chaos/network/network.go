@@ -38,7 +38,7 @@ type Network struct {
 	proxies map[int]string
 	nodes   map[string]int // by address
 	rules   map[*Rule]bool // true if it is for clients
-	changed chan struct{} // closed when a rule is lifted
+	changed chan struct{}  // closed when a rule is lifted
 	tunnels map[*tunnel]bool
 }
 

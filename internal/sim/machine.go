@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,8 +18,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// maxTurns without time passing mean that a node spins.
-const maxTurns = 10_000
+const (
+	// maxTurns without time passing mean that a node spins.
+	maxTurns = 10_000
+	// admitTimeout is how long a real node waits for one try to join.
+	admitTimeout = 10 * time.Second
+)
 
 // machine is a computer with a name. It outlives its processes and its disks.
 type machine struct {
@@ -95,18 +100,42 @@ func (m *machine) boot() {
 		m.start(run)
 		return
 	}
+	m.join(run)
+}
+
+// join asks the catalog. If the answer is lost, any node whose copy lists the store gives it again, as a real one does.
+func (m *machine) join(run uint64) {
 	m.joining, m.dark = true, false
+	answered := false
+	admit := func(node uint32, view *api.Delta) {
+		if !answered {
+			answered, m.joining, m.disk.node, m.disk.view = true, false, node, view
+			if m.held == 0 {
+				m.start(run)
+			}
+		}
+	}
 	join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: m.identity(), Run: run}}}
 	m.operator.askCatalog(join, func(reply *wire.CatalogReply, refusal *api.Error) {
-		if m.joining = false; refusal != nil {
+		if refusal == nil {
+			admit(reply.Node, reply.Delta)
+		} else if !answered {
 			m.fail("%s cannot join: %v", m, refusal)
-			return
-		}
-		m.disk.node, m.disk.view = reply.Node, reply.Delta
-		if m.held == 0 {
-			m.start(run)
 		}
 	})
+	var askCopies func()
+	askCopies = func() {
+		for _, p := range m.processes() {
+			view := p.host.View()
+			if at := slices.IndexFunc(view.Nodes(), func(n *api.Node) bool { return n.Store == m.disk.store }); at >= 0 {
+				admit(view.Nodes()[at].Id, view.Whole())
+			}
+		}
+		if !answered {
+			m.after(admitTimeout, askCopies)
+		}
+	}
+	m.after(admitTimeout, askCopies)
 }
 
 func (m *machine) start(run uint64) {

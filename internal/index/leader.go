@@ -22,6 +22,7 @@ type leader struct {
 	heads       *heads
 	unconfirmed int // pages that wait for their round
 	sharing     sharing
+	undecided   undecided
 	// The pages with tokens that are waiting for checks.
 	readings  []*reading
 	spareRows []entry // see recycle
@@ -33,7 +34,7 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
-	l := &leader{machine: m, term: term, heads: newHeads(m.options.CacheBytes), sharing: sharing{}}
+	l := &leader{machine: m, term: term, heads: newHeads(m.options.CacheBytes), sharing: sharing{}, undecided: undecided{}}
 	l.Tick()
 	return l
 }

@@ -24,6 +24,9 @@ func (x *indexer) show(p *piece) {
 	x.noteArrivals(p.source.shard, p.feed.Effects)
 	p.source.queued--
 	x.reach(p.source, p.feed.Through, p.proof)
+	if len(x.undecided) > 0 {
+		x.undecided.wake(p.feed.Effects)
+	}
 	if !p.source.inStep {
 		x.chase(p.source)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A claim that waits for an undecided one looks again this often.
+// A claim that waits for an undecided one asks its source again this often, in case a push was lost.
 const undecidedPause = 5 * time.Millisecond
 
 // contest settles a claim for a value that another record holds here. The holder
@@ -19,21 +19,54 @@ const undecidedPause = 5 * time.Millisecond
 // that shard cannot be reached, the claim runs out of time: it is never guessed.
 func (l *leader) contest(req *shard.Request, source int, claim *wire.Intent) {
 	before := l.rivals(claim)
-	l.indexer.catchUp(before, req.Answered, func() {
-		after := l.rivals(claim)
-		for _, h := range after {
-			// Only an entry whose source was just caught up with says anything of the present.
-			if !h.claim && slices.ContainsFunc(before, func(b holder) bool { return bytes.Equal(b.key, h.key) }) {
-				req.Fail(api.Errorf(api.Error_DUPLICATE, "another record has this value of unique index %q", l.index.Name))
-				return
-			}
+	l.indexer.catchUp(before, req.Answered, func() { l.judge(req, source, claim, before) })
+}
+
+// judge may be called at any time once the sources of some holders have been caught
+// up with. From then on, an entry of theirs shows an owner at an instant of this call.
+func (l *leader) judge(req *shard.Request, source int, claim *wire.Intent, caughtUp []holder) {
+	rivals := l.rivals(claim)
+	for _, h := range rivals {
+		if !h.claim && slices.ContainsFunc(caughtUp, func(b holder) bool { return bytes.Equal(b.key, h.key) }) {
+			req.Fail(api.Errorf(api.Error_DUPLICATE, "another record has this value of unique index %q", l.index.Name))
+			return
 		}
-		if len(after) == 0 {
+	}
+	if len(rivals) == 0 {
+		l.intend(req, source, claim)
+		return
+	}
+	value := string(claim.Key[:claim.RecordAt])
+	w := &wait{left: 1, abandoned: req.Answered, done: func() { l.judge(req, source, claim, caughtUp) }}
+	l.undecided[value] = append(l.undecided[value], w)
+	askAgain := func() {
+		if l.undecided.remove(value, w) {
 			l.intend(req, source, claim)
-		} else {
-			l.term.After(undecidedPause, func() { l.intend(req, source, claim) })
 		}
-	})
+	}
+	l.term.After(undecidedPause, askAgain)
+}
+
+// undecided holds, by value, the claims that wait for another's end. Open requests bound it.
+type undecided map[string][]*wait
+
+// wake lets them see at once what has become of their values.
+func (u undecided) wake(effects []*wire.Effect) {
+	for _, e := range effects {
+		waits := u[string(e.Key[:e.RecordAt])]
+		delete(u, string(e.Key[:e.RecordAt]))
+		for _, w := range waits {
+			w.arrive()
+		}
+	}
+}
+
+// remove reports whether a claim was still waiting.
+func (u undecided) remove(value string, w *wait) bool {
+	if u[value] = slices.DeleteFunc(u[value], func(other *wait) bool { return other == w }); len(u[value]) == 0 {
+		delete(u, value)
+	}
+	return w.left > 0
 }
 
 // vacant reports whether a claim that is proposed now will find no entry for its

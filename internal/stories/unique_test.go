@@ -127,6 +127,19 @@ func TestALaterCommitDoesNotRaiseTheFloorPastALiveClaim(t *testing.T) {
 	bob.gets(api.Error_DUPLICATE)
 }
 
+func TestTheLoserOfARaceIsToldAsSoonAsTheWinnersEntryIsThere(t *testing.T) {
+	s := begin(t)
+	s.ready(unique("email"))
+	granted := s.Hold(answered(intent))
+	ann := s.signUp("ann", "a@x")
+	granted.Await()
+	bob := s.signUp("bob", "a@x").waits(time.Millisecond)
+	s.Hold(sent(fetch))
+	granted.Release()
+	ann.succeeds()
+	bob.gets(api.Error_DUPLICATE)
+}
+
 func TestAHolderWhoseShardIsDownIsNeverGuessedAt(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))

@@ -20,7 +20,7 @@ samples each, and a difference under half a point means little. Latency could no
 
 **All together,** two builds ran side by side at 5,000 a second, once. The nodes took 207 µs an operation without these changes and 190 with
 them, and made 336 and 315 allocations. The bytes allocated stayed at 23 KB. Their peak memory rose from 2,436 to 2,654 MiB, for the caches:
-each takes a 2,048th of `--memory`, and at most 2 MiB.
+each took a 2,048th of `--memory`, and at most 2 MiB. (They are larger now: see `churn.md`.)
 
 **Why the caches cannot be stale.** Every commit of a term passes through that term's leader as it is applied, and the records go with the
 term. A unique index forgets a value in the one function that writes entries. Each has a planted bug that leaves this out, and

@@ -64,7 +64,33 @@ four times its log while a live follower still needs the oldest part. **It then 
 each chunk in turn made only about 20 MB/s on the busy machine, the log reached its bound after 4 minutes, and a second copy filled the disk, which stopped two nodes.
 
 The sender now reads the next chunk while the last is on its way (66641db). At 12,000 a second a node of 650 MB was whole after 13.5 s instead of 22.9, in one run each on two machines.
-That would bring 7 GB within the bound, but the full size has not been run again. The bound remains: a replica must be copied before its leader's node has logged about 3.5 times `--log-retain`.
+That only moved the bound: a replica still had to be copied before its leader's node had logged about 3.5 times `--log-retain`.
+
+### A rebuild that always finishes
+
+| Option | Disk meanwhile | |
+|---|---|---|
+| Keep the node's log for as long as a transfer makes progress | All shards' entries, and a twelfth of that in memory for the log's index | Not built: 7 GB of log would take all of a 610 MiB node. |
+| Send the entries along with the chunks | That shard's entries, at the follower | Not built: it needs new messages, and a second way into the follower's log, with its own crash ordering. |
+| **The leader copies that shard's entries into a space of their own** (224ba6c) | That shard's entries, at the leader | Chosen. Raft sees the *tail* as the start of its log, so the follower and the messages are as they were. A crash only leaves an orphan. |
+
+The tail needs a bound, and the leader does not know its shard's size. So each byte of the snapshot that is sent earns room for two. A follower that runs out of room is
+taking data at under half the rate at which the shard is written, and could hardly keep up once it had joined. Its copy starts again, and the leader logs why. We did not slow the writes for it: one sick disk would then hold up a healthy majority.
+
+Reading the code showed two more ways to start again. A transfer ended whenever its node was silent for a moment, and it now has 10 s. And a leader handed back to the preferred node in the middle of one, and now waits. An election still starts it again.
+
+`TestARebuildOutlastsTheLog` copies 3 MB under steady writes, with a log of 24 KB. Before the change none of its four seeds finished in 45 simulated seconds.
+On real processes (224ba6c; 3 nodes of two CPUs and 305 MiB, the page cache not capped, one run):
+
+| One shard of 10 million orders, 12,000 a second, `--log-retain 64MiB` | |
+|---|--:|
+| From an empty disk until every shard is whole | 96 s, for 3.4 GB |
+| The Raft log on the leader's disk, throughout | 86 MB |
+| What the leader's engine grew by, at most, beyond the other follower's | about 140 MB |
+| Operations answered, before and during | 11,750 and 9,834 a second |
+| Lookup p99, before and during | 15 and 32 ms |
+
+So it finishes, but that load is too much for one shard on such nodes: they refused 4% of its writes before the rebuild, and more during it. We have not run the 20 million again.
 
 ## An index fell off the change log during the load
 

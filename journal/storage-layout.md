@@ -44,4 +44,4 @@ row blocks saved 22% of the CPU, so we took those.
 **Wrong guesses.** Huge pages for the heap changed nothing in this virtual machine, and neither did cgo. We expected Bloom filters to make an
 absent key nearly free. They help little here: the memtable is searched first, and Pebble's `Get` ignores the filters of the last level.
 
-Later measurements are in `larger-than-memory.md` and `churn.md`.
+Later measurements are in `larger-than-memory.md` and `churn.md`. A run seven times as long there made us raise the memtables to 256 MB, where memory allows.

@@ -64,3 +64,6 @@ won a new lease every few seconds, and held the closes up each time. Our first v
 
 In `chaos`, our first fault made every index fall off the change log at once. That found builds that stood still for minutes (`bugs.md`). But it also failed for answering too few queries, rightly refused:
 under that load, six rebuilds over a few thousand rows took 35 to 65 s. The fault now takes one index shard.
+
+**On two cores, with the race detector,** 64 readers that each waited for their answer were refused. Tries that the client had given up count as open too, which put them just over the 64 that are never refused.
+For lookups that floor is now 256. The demo's shoppers, who never pause, met back-pressure there and gave up; they now wait as the refusal asks, and the demo says so.

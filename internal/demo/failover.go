@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type takings struct {
 	mu      sync.Mutex
 	orders  []int64
 	slowest time.Duration
+	slowed  atomic.Int64
 }
 
 func (t *tour) failover(ctx context.Context) error {
@@ -56,6 +58,9 @@ func (t *tour) failover(ctx context.Context) error {
 	}
 	count := humanize.Comma(int64(len(seen.orders)))
 	t.good("%s logins and as many orders, and none failed; the longest wait was %s", count, took(seen.slowest))
+	if n := seen.slowed.Load(); n > 0 {
+		t.say("This machine could not keep up: %d times an order was told to wait, and was sent again.", n)
+	}
 
 	if err := quillmart.Each(ctx, int64(len(seen.orders)), func(ctx context.Context, i int64) error {
 		_, err := t.client.Table(quillmart.Orders).Get(ctx, client.Fields{"id": seen.orders[i]}, &order{})
@@ -94,8 +99,18 @@ func (t *tour) shop(ctx context.Context, id int64, seen *takings) error {
 		return err
 	}
 	loggedIn := time.Now()
-	if _, err := t.client.Table(quillmart.Orders).Put(ctx, placed.Doc()); err != nil {
-		return err
+	// The shoppers never pause, so on a small machine they may be told to.
+	for {
+		_, err := t.client.Table(quillmart.Orders).Put(ctx, placed.Doc())
+		if err == nil {
+			break
+		}
+		refusal, ok := errors.AsType[*api.Error](err)
+		if !ok || refusal.Code != api.Error_OVERLOADED || time.Since(loggedIn) > timeout {
+			return err
+		}
+		seen.slowed.Add(1)
+		time.Sleep(time.Duration(refusal.RetryAfterMs) * time.Millisecond)
 	}
 	waited := max(loggedIn.Sub(began), time.Since(loggedIn))
 	seen.mu.Lock()

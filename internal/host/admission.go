@@ -35,7 +35,7 @@ const (
 	writesQueued, lookupsQueued = 1, 4
 
 	// So few clients are never refused, however slow the lane: they are not the
-	// cause, and turning them away would not help.
+	// cause, and turning them away would not help. For lookups it is lookupsQueued times as many.
 	fewOpen = 64
 
 	maxLogBacklog = 64 << 20
@@ -125,16 +125,16 @@ func (a *admission) refusing() bool { return a.writes.refused.Load() > 0 && a.op
 // admit decides whether to take a client's request. It runs off the lane.
 func (w *worker) admit(req *wire.Request) *api.Error {
 	a, write := &w.admission, req.GetWrite() != nil
-	kind := &a.lookups
+	kind, few := &a.lookups, int32(lookupsQueued*fewOpen)
 	if write {
-		kind = &a.writes
+		kind, few = &a.writes, fewOpen
 	}
 	kind.arrived.Add(1)
 	refused, backlog := int(kind.refused.Load()), w.lane.Backlog()
 	switch {
 	case backlog > maxBacklog/2, write && w.host.cfg.Logs.Backlog() > maxLogBacklog:
 		refused = whole
-	case a.open.Load() <= fewOpen:
+	case a.open.Load() <= few:
 		refused = 0
 	case backlog > int(kind.backlog.Load()):
 		refused = whole

@@ -24,7 +24,7 @@ type crowd struct {
 
 func newCrowd(t *testing.T) *crowd {
 	w := newSite(t).workers[0]
-	w.admission.open.Store(fewOpen + 1)
+	w.admission.open.Store(lookupsQueued*fewOpen + 1)
 	return &crowd{worker: w}
 }
 
@@ -114,6 +114,14 @@ func TestFewClientsAreRefusedOnlyByAFullLane(t *testing.T) {
 	}
 	if c.offer(1, 100, always(0)); c.lookups > 0 {
 		t.Error("a full lane takes more")
+	}
+}
+
+func TestAPoolOfClientsIsRefusedWritesButNoLookups(t *testing.T) {
+	c := newCrowd(t)
+	c.admission.open.Store(fewOpen + 1)
+	if c.offer(100, 100, always(time.Second)); c.writes > 0 || c.lookups < 100 {
+		t.Errorf("of 100 each, a slow lane takes %d writes and %d lookups", c.writes, c.lookups)
 	}
 }
 

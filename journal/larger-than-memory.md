@@ -33,7 +33,7 @@ that missed the page cache, as a network disk would. (That switch is not in the 
 A leader now says which reads a request will make (`Foresee`). The host makes them on other goroutines, 16 at a time for a lane, throws the results
 away, and then serves the request from the cache. We considered handing the results to the shard, which would save a read from the cache. But a write may land
 in between, so every caller would need a rule for that, and a hint needs none. It costs a goroutine and a second read, so it is on only while the
-kernel says that the process reads from its disk. A quarter of the simulation's nodes always have it on.
+kernel says that the process reads from its disk, and [those reads take long](garbage.md). A quarter of the simulation's nodes always have it on.
 
 Those reads queue where the lane's delay does not show them. At 60,000 a second nothing was shed, 8,600 were answered, and a node passed its memory.
 With that queue counted as delay, 36,600 were answered, and none did.

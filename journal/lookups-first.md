@@ -50,7 +50,7 @@ marks for about 20 ms in every 3 s, and a request passes three to six nodes. Run
 | 4 or 5 threads instead of 6 | 13, 57; 12, 42 | Within the host's noise. |
 | Memtables of 256 MB, to compact less (90,000 a second) | 20, against 9.7 | Twice the memory, and the same CPU. |
 
-Next: allocate less. An operation makes 16 KB in 220 objects, over a third of them in the Raft library.
+Next: allocate less. An operation makes 16 KB in 220 objects, over a third of them in the Raft library. ([garbage.md](garbage.md) goes on from here.)
 
 **Not built.**
 - *A login in one hop,* by a client that remembers whose email it is. The base leader must still confirm itself, so it is four messages in a row, as now.

@@ -80,17 +80,19 @@ taking data at under half the rate at which the shard is written, and could hard
 Reading the code showed two more ways to start again. A transfer ended whenever its node was silent for a moment, and it now has 10 s. And a leader handed back to the preferred node in the middle of one, and now waits. An election still starts it again.
 
 `TestARebuildOutlastsTheLog` copies 3 MB under steady writes, with a log of 24 KB. Before the change none of its four seeds finished in 45 simulated seconds.
-On real processes (224ba6c; 3 nodes of two CPUs and 305 MiB, the page cache not capped, one run):
+On real processes, with 3 nodes of two CPUs, the page cache not capped, and one run each:
 
-| One shard of 10 million orders, 12,000 a second, `--log-retain 64MiB` | |
-|---|--:|
-| From an empty disk until every shard is whole | 96 s, for 3.4 GB |
-| The Raft log on the leader's disk, throughout | 86 MB |
-| What the leader's engine grew by, at most, beyond the other follower's | about 140 MB |
-| Operations answered, before and during | 11,750 and 9,834 a second |
-| Lookup p99, before and during | 15 and 32 ms |
+| One shard of orders, 12,000 a second, `--log-retain 64MiB` | 10 million (224ba6c) | 20 million (da1e606) |
+|---|--:|--:|
+| From an empty disk until every shard is whole | 96 s, for 3.3 GB | 192 s, for 6.6 GB |
+| The Raft log on the leader's disk, throughout | 86 MB | 84 MB |
+| The most that the leader's engine held beyond the other follower's | about 140 MB | 374 MB |
+| Operations answered each second, before and during | 11,750 and 9,834 | 12,007 and 9,723 |
+| Lookup p99, before and during | 15 and 32 ms | 22 and 750 ms |
+| The most that a node held, of its memory | 286 of 305 MiB | 581 of 610 MiB |
 
-So it finishes, but that load is too much for one shard on such nodes: they refused 4% of its writes before the rebuild, and more during it. We have not run the 20 million again.
+So it finishes, but that load is too much for one shard on such nodes. They broke the limits before the rebuild, and refused about three writes in ten during it.
+The 750 ms is from the first four seconds after the kill, in which 2,187 lists failed; the median second had 29 ms. We did not find out why those four were so bad. In the smaller run only the first was, with 152 ms.
 
 ## An index fell off the change log during the load
 

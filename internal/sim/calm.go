@@ -91,7 +91,11 @@ func (l *workload) brokenLink() {
 		default:
 			c.walk(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), 1, done)
 		}
-		if l.await("a call", func() bool { return last != nil }) && !last.Answered() {
+		if !l.await("a call", func() bool { return last != nil }) {
+			return
+		}
+		// Pushes take no detour, and a short change log may not last from one fetch to the next.
+		if fellOff := l.maxLogBytes != 0 && last.Failure == history.IndexNotReady; !last.Answered() && !fellOff {
 			l.fail("a %s failed while one link was cut: %s", last.Kind, last.Message)
 		}
 	}

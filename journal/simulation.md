@@ -41,6 +41,7 @@ we stopped waiting for a client to ask for the very row: every removal of an ent
 **Where the simulation itself was wrong.** It began writing before its own view had the new index, audited while leaders were still
 being handed over or a link was still stalled, and chose a dead node five times running. It allowed a base shard one wait for a dead index shard, where the design has one for each of its leaders.
 It let a new node learn its id from the catalog's leader alone, where a real one learns it from any copy, and so showed a deadlock that is not there (1 in 40,000).
+It demanded that an index answer during a detour, though its change log of 4 KiB did not last from one fetch to the next (1 in 102,000).
 
 **The long run.** Seeds 1 to 100,000 took 16 minutes on 14 threads of a busy machine: 325 simulated hours, 52 million calls, 861,000 faults,
 23,000 old disks and 700,000 snapshots. One schedule failed, on the suspended witness of `bugs.md`. With its fix all 100,000 passed at adbb722,

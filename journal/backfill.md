@@ -67,7 +67,8 @@ Under load a lane runs one chunk at a time, which is at most 4,000 rows a second
 | A match in another index is visible within | 49 ms | 2 s |
 | Memory's growth over 45 s of building, all nodes | 63 MiB | |
 
-That left no slack, so a lane now rests 24 times as long as a chunk took, instead of 16.
+That left no slack, so a lane now rests 24 times as long as a chunk took, instead of 16. At 067629a ([raw](../bench/results/scenarios/final-backfill-20m.txt), once) that gave 633,000 rows a second when idle, and
+39,000 under load, with a p99 of 4.7 against 4.2 ms: 1.12 times.
 
 ## What else a build promises
 

@@ -1,6 +1,6 @@
 # The baseline against the latest; marks against checks; TLS; a lost node
 
-**The question.** What did the work on speed buy, since the first commit that did the whole job? `bench/BASELINE` names it (ea302ca). We ran that and 401eaaa in turn,
+**The question.** What did the work on speed buy, since the first commit that did the whole job? `bench/BASELINE` names it (ea302ca). [The final code](#the-final-code) is at the end. First we ran that and 401eaaa in turn,
 three times each, with 9 nodes and the generator on one virtual machine of 32 AMD EPYC cores that ran nothing else.
 
 ```
@@ -75,3 +75,41 @@ These are all three runs ([failover.csv](../bench/results/failover.csv)), over t
 **One goal is missed.** After a freeze, sign-ups are slow for one second (p99 137 to 183 ms). From then on their p99 moves between 19 and 38 ms from second to second, and the limit is 25.
 They have little slack at this load even before the fault, when most seconds are at 20 to 29. The host was somewhat short of CPU, too: the machine waited 92, 17 and 20 s for it in runs of about 80 s.
 A rehearsal at 70ef414, before marks left the log, missed the same goal and no other.
+
+## The final code
+
+The same sweep, the baseline and 067629a in turn, three times each ([raw](../bench/results/baseline-final.csv)):
+
+| System | Offered, ops/s | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 4000 | 0 of 3 | 2.8 (3) | 12 (12) | 12 (19) | 5.7 (8.1) | 12 (14) | 3914 | 0 |
+| baseline | 10000 | 0 of 3 | 4.5 (6.8) | 17 (36) | 18 (37) | 8.9 (16) | 17 (33) | 2126 | 0 |
+| baseline | 20000 | 0 of 3 | 9.5 (13) | 31 (46) | 36 (47) | 16 (23) | 30 (41) | 1117 | 0 |
+| baseline | 40000 | 0 of 3 | 26 (38) | 84 (154) | 90 (157) | 36 (69) | 66 (122) | 576 | 0 |
+| final | 4000 | 3 of 3 | 0.74 (0.83) | 2 (2.6) | 1.6 (2.3) | 4.5 (5.4) | 6.1 (7.5) | 1328 | 0 |
+| final | 10000 | 3 of 3 | 0.82 (0.85) | 2.5 (2.8) | 2.2 (2.6) | 5.7 (6) | 7.5 (8.2) | 706 | 0 |
+| final | 20000 | 3 of 3 | 1 (1.1) | 3.3 (3.6) | 2.8 (3) | 7.5 (8.3) | 9.9 (11) | 410 | 0 |
+| final | 40000 | 3 of 3 | 1.4 (1.5) | 6.7 (7.4) | 5.1 (5.2) | 14 (15) | 17 (18) | 273 | 0 |
+
+At these rates little has changed since 401eaaa. The gain is at higher ones. Against cf2723e, in turn, three runs each, on the full data (`bench sweep --duration 6s --warmup 2s --audit=false`):
+
+| | cf2723e | 067629a |
+|---|--:|--:|
+| Login p99 at 12,000, ms | 5.1, 4.2, 3.3 | 3.3, 3.0, 2.9 |
+| At 70,000 | 8.3, 8.0, 7.1 | 6.8, 6.1, 5.8 |
+| At 100,000 | errors, 15, 13 | **238**, 9.5, 12 |
+| CPU at 100,000, µs | 178, 177, 175 | 166, 166, 163 |
+| Runs within the limits at 70,000 | 1 | 3 |
+| Answered of 130,000 | 97,000 to 102,000 | 114,000 to 122,000 |
+
+We did not find the cause of the stall behind that 238 ms. The host was not short of CPU, and the older code had such stalls too.
+
+**A lost node,** the same two in turn ([raw](../bench/results/failover-final.csv)). The final code had no error, and neither had a wrong answer.
+
+| | Goal | Killed: cf2723e | 067629a | Frozen: cf2723e | 067629a |
+|---|--:|--:|--:|--:|--:|
+| `login` p99, ms | 25 | 14, 10, 7.4 | 8.9, 5.9, 6.0 | 17, 15, 10 | 10, 5.1, 5.7 |
+| The worst second's p99 | 500 | 21, 17, 12 | 14, 15, 31 | 167, 131, 98 | 159, 136, 127 |
+| The limits hold again after, s | 5 | no, no, 1 | **no, no**, 4 | no, no, no | **no**, 1, 1 |
+
+"No" means not within the 15 s that were watched. We did not look at which limit it was this time; before, it was the sign-ups'.

@@ -29,14 +29,18 @@ The benchmark now reports both the paced pile and the burst, each against the go
 
 ## On 32 cores
 
-`ledgerline bench churn --rate R` at 401eaaa, with 9 nodes, one run each ([raw](../bench/results/scenarios/)). These are also the 10-minute holds for `capacity`.
+`ledgerline bench churn --rate R` with 9 nodes, one run each, on one machine but hours apart ([raw](../bench/results/scenarios/)). These are also the 10-minute holds for `capacity`.
 
-| Operations a second | Login p99 | Slowest write's p99 | Refused | Last minute / first | CPU | The page behind closed orders: paced, burst |
-|---|--:|--:|--:|--:|--:|--:|
-| 70,000 | 16.3 ms | 62 ms | 0.34% | **2.7** | 209 µs | 1.06, 0.92 |
-| 45,000 | 3.5 ms | 14 ms | none | **1.7** (2.6 to 4.4 ms) | 229 µs | 0.91, 1.04 |
+| | Operations a second | Login p99 | Slowest write's p99 | Refused | Last minute / first | CPU | The page behind closed orders: paced, burst |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 401eaaa | 45,000 | 3.5 ms | 14 ms | none | **1.7** (2.6 to 4.4 ms) | 229 µs | 0.91, 1.04 |
+| | 70,000 | **16.3 ms** | **62 ms** | **0.34%** | **2.7** | 209 µs | 1.06, 0.92 |
+| 067629a | 70,000 | 4.4 ms | 17 ms | none | 0.97 | 174 µs | 0.87, 0.91 |
+| | 100,000 | 6.4 ms | **27 ms** | **0.03%** | 1.05 | 141 µs | 0.91, 0.86 |
 
-Both miss the goal of 1.5. 45,000 held the limits for ten minutes, and we tried nothing in between. 70,000 holds for seconds, and for the first minute, but not for ten. The table grows seven to ten times meanwhile, and with it the cost of compactions.
+At 401eaaa both missed the goal of 1.5, and 70,000 held only for the first minute. The table grows seven to ten times meanwhile, and with it the cost of compactions.
+With the changes below and those of [garbage](garbage.md), 70,000 holds. 100,000 narrowly does not: sign-ups pass their 25 ms, and indexes that fell behind refused 17,000 writes.
+The nine nodes then use 25 to 28 GiB in all.
 
 ## The tenth minute
 

@@ -115,7 +115,7 @@ The machine had 32 cores. `ledgerline dev --nodes 300` serves after 1.1 s, and w
 
 The goal of 3% is missed by 17 of the 300, at up to 5%; there are 16 couriers and one leader of the catalog. The most memory was 92 MiB, within the goal of 100.
 
-**900 processes** pass the checker and the audit (401eaaa): 60 s of its mix at 300 pieces of work a second, 26,193 calls. In the run before, the audit broke off,
+**900 processes** pass the checker and the audit (401eaaa): 60 s of its mix at 300 pieces of work a second, 26,193 calls, and again at 067629a, with 26,036. In an earlier run the audit broke off,
 since a source refused to verify an index that was ready. b59b4e3 fixed that.
 
 An earlier try had starved its machine. Reading the router, we found that it makes such a state worse: each call that had waited 100 ms asked another replica at every tick.

@@ -2,6 +2,13 @@
 
 The holes that modelling found in the restart rule, before it ran, are in `restart-rule.md`.
 
+## Found by attack from outside
+
+Every check of ours had passed `b829bca`. Half an hour of attack on real processes, by people who read the code for what our tests never do, found these.
+
+| What was wrong | Why our tests missed it | The fix | What holds it |
+|---|---|---|---|
+
 ## Found by the simulation
 
 The *witness* of the older rows is the rule that pledges replaced (`restart-rule.md`), and its unit tests went with it.

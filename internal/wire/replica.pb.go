@@ -613,7 +613,9 @@ type ReplicaMeta struct {
 	// The catalog version that told this node of it.
 	BornVersion uint64 `protobuf:"varint,5,opt,name=born_version,json=bornVersion,proto3" json:"born_version,omitempty"`
 	// The group that it starts from, if it is one of the shard's founders.
-	Founders      *Group `protobuf:"bytes,6,opt,name=founders,proto3" json:"founders,omitempty"`
+	Founders *Group `protobuf:"bytes,6,opt,name=founders,proto3" json:"founders,omitempty"`
+	// The replica knows that it has lost entries, votes or state, and has not caught up since.
+	Damaged       bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *ReplicaMeta) GetFounders() *Group {
 		return x.Founders
 	}
 	return nil
+}
+
+func (x *ReplicaMeta) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
@@ -1365,13 +1374,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xbf\x01\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xd9\x01\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
 	"\x05space\x18\x03 \x01(\x04R\x05space\x12!\n" +
 	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
-	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\"*\n" +
+	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\"*\n" +
 	"\bNodeMeta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +

@@ -230,6 +230,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Space = m.Space
 	r.BornVersion = m.BornVersion
 	r.Founders = m.Founders.CloneVT()
+	r.Damaged = m.Damaged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -730,6 +731,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 		return false
 	}
 	if !this.Founders.EqualVT(that.Founders) {
+		return false
+	}
+	if this.Damaged != that.Damaged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1566,6 +1570,16 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Founders != nil {
 		size, err := m.Founders.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2393,6 +2407,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.Founders != nil {
 		l = m.Founders.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Damaged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3975,6 +3992,26 @@ func (m *ReplicaMeta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6642,6 +6679,26 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

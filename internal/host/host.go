@@ -135,7 +135,7 @@ func (h *Host) recover() {
 		}
 		meta := &wire.ReplicaMeta{}
 		wire.MustDecode(meta, log.Meta())
-		used[meta.Space] = true
+		used[meta.Space], used[meta.FormerSpace] = true, true
 		h.workerOf(meta.Shard).replicas.Recover(log, meta)
 	}
 	for _, space := range h.cfg.Engine.Spaces() {
@@ -198,6 +198,12 @@ func (h *Host) GiveUp(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.GivenUp, h.cfg.Clock.Now()) })
 }
 
+// Rebuild makes this node's replica of a shard give up its state, and take a snapshot from the others.
+func (h *Host) Rebuild(shard uint32, reason string) {
+	w := h.workerOf(shard)
+	w.lane.Post(func() { w.replicas.Rebuild(shard, reason) })
+}
+
 // HandOver returns once this node leads no shard that another could, or the context ends.
 func (h *Host) HandOver(ctx context.Context) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Stop(h.cfg.Clock.Now()) })
@@ -233,6 +239,8 @@ func (h *Host) Reports() (reports []*wire.Report, replicas int) {
 type Stats struct {
 	Elections, Entries, Commands, Confirms, Fetches uint64
 	SnapshotsSent, SnapshotsInstalled               uint64
+	// Rebuilds counts the replicas that gave up their state.
+	Rebuilds uint64
 	// Refused counts clients' requests, and Dropped peers' frames, that met a full lane.
 	Refused, Dropped uint64
 	// LaneDelay is how long work now waits for the busiest lane.
@@ -246,6 +254,7 @@ func (h *Host) Stats() Stats {
 		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Confirms: c.Confirms.Load(),
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
+		Rebuilds: c.Rebuilds.Load(),
 	}
 	for _, w := range h.workers {
 		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())

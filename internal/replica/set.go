@@ -17,6 +17,7 @@
 //	serve.go       requests, their deadlines, and who answers them
 //	warm.go        keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind
+//	rebuild.go     giving up a state that cannot be trusted
 //	tail.go        keeping the entries that follow a snapshot, until that replica has them
 //	membership.go  moving replicas and leadership to where the catalog wants them
 package replica
@@ -66,6 +67,8 @@ type Site struct {
 // Counters count what a node's replicas have done.
 type Counters struct {
 	Elections, Entries, Commands, Confirms, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
+	// Rebuilds counts the replicas that gave up their state.
+	Rebuilds atomic.Uint64
 }
 
 // Set is the replicas of one lane. All their writes of one turn go to the log
@@ -146,6 +149,7 @@ func (s *Set) remove(r *replica) {
 	r.close()
 	r.log.Remove()
 	s.dropAfterSync(r.meta.Space)
+	r.dropFormerSpace()
 }
 
 // dropAfterSync deletes a space once the log durably no longer names it.

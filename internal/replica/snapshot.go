@@ -243,6 +243,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	in.filler.Close()
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
+	r.dropFormerSpace()
 	r.meta.Space, r.meta.Founders = in.spaceID, nil
 	r.log.SetMeta(wire.Encode(r.meta))
 	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())

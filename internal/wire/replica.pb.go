@@ -615,7 +615,9 @@ type ReplicaMeta struct {
 	// The group that it starts from, if it is one of the shard's founders.
 	Founders *Group `protobuf:"bytes,6,opt,name=founders,proto3" json:"founders,omitempty"`
 	// The replica knows that it has lost entries, votes or state, and has not caught up since.
-	Damaged       bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The space whose state it has given up. It is kept until a snapshot is installed.
+	FormerSpace   uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +692,13 @@ func (x *ReplicaMeta) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *ReplicaMeta) GetFormerSpace() uint64 {
+	if x != nil {
+		return x.FormerSpace
+	}
+	return 0
 }
 
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
@@ -1374,14 +1383,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xd9\x01\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xfc\x01\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
 	"\x05space\x18\x03 \x01(\x04R\x05space\x12!\n" +
 	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
-	"\adamaged\x18\a \x01(\bR\adamaged\"*\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\x12!\n" +
+	"\fformer_space\x18\f \x01(\x04R\vformerSpace\"*\n" +
 	"\bNodeMeta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +

@@ -231,6 +231,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.BornVersion = m.BornVersion
 	r.Founders = m.Founders.CloneVT()
 	r.Damaged = m.Damaged
+	r.FormerSpace = m.FormerSpace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -734,6 +735,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 		return false
 	}
 	if this.Damaged != that.Damaged {
+		return false
+	}
+	if this.FormerSpace != that.FormerSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1569,6 +1573,11 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerSpace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerSpace))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Damaged {
 		i--
@@ -2410,6 +2419,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	}
 	if m.Damaged {
 		n += 2
+	}
+	if m.FormerSpace != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerSpace))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4012,6 +4024,25 @@ func (m *ReplicaMeta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSpace", wireType)
+			}
+			m.FormerSpace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerSpace |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6699,6 +6730,25 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSpace", wireType)
+			}
+			m.FormerSpace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerSpace |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A replica that cannot trust its own state gives it up, and is rebuilt under its own id.
+// It is closed, and opened again behind the gate with an empty log and an empty space,
+// as one that has forgotten everything but its term and vote. Its leader still counts on
+// what it once acknowledged; the next heartbeat shows that, and forces a new term. The
+// leader of that term finds the log empty, and sends a snapshot.
+//
+// The old space may be the shard's last copy, so it stays on disk until that snapshot is
+// installed. One record in the log names both spaces, and a crash before it undoes the rebuild.
+
+// Rebuild makes this node's replica of a shard give up its state. It does nothing, and returns
+// false, if there is no such replica, or no other voter to copy from. It must not be called from
+// within a replica's own work: post it to the lane.
+func (s *Set) Rebuild(shard uint32, reason string) bool {
+	r := s.byShard[shard]
+	if r == nil || r.soleVoter() {
+		return false
+	}
+	r.logger.Error("this replica gives up its state, and will be rebuilt from the others", "reason", reason)
+	r.abdicate()
+	r.save()
+	r.close()
+
+	meta := r.meta
+	if meta.FormerSpace == 0 {
+		meta.FormerSpace = meta.Space
+	} else {
+		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
+	}
+	meta.Space, meta.Founders, meta.Damaged = s.newSpace(), nil, true
+	term, vote, _ := r.log.HardState()
+	r.log.SetMeta(wire.Encode(meta))
+	r.log.Reset(0, 0)
+	r.log.SetHardState(term, vote, 0)
+
+	empty := open(s, r.log, meta, false)
+	s.byShard[shard], s.replicas[slices.Index(s.replicas, r)] = empty, empty
+	s.Counters.Rebuilds.Add(1)
+	return true
+}
+
+func (r *replica) soleVoter() bool {
+	voters := r.applied.Group.Voters
+	return len(voters) == 1 && voters[0].Replica == r.id
+}
+
+// abdicate has a follower campaign at once. Followers trust a leader whose node is alive for seconds.
+func (r *replica) abdicate() {
+	if r.term == nil {
+		return
+	}
+	if next := r.term.successor(r.set.View().Shard(r.shard)); next != nil {
+		r.sendRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: &next.Replica, Term: &r.term.number})
+	}
+}
+
+// dropFormerSpace deletes the state that was given up. The caller stores the meta, or removes the log.
+func (r *replica) dropFormerSpace() {
+	if r.meta.FormerSpace != 0 {
+		r.set.dropAfterSync(r.meta.FormerSpace)
+		r.meta.FormerSpace = 0
+	}
+}

@@ -2,16 +2,17 @@
 
 from __future__ import annotations
 
+import os
 import ssl
 import threading
 import time
-import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 from urllib.parse import quote
 
 from ._errors import IndexNotReady
+from ._process import PerProcess
 from ._tokens import Positions
 from ._transport import Transport
 
@@ -92,7 +93,7 @@ class Session:
 
     def __init__(self, client: Client, token: str) -> None:
         self._client = client
-        self._lock = threading.Lock()
+        self._lock = PerProcess(threading.Lock)
         self._positions = Positions()
         self.add(token)
 
@@ -102,12 +103,12 @@ class Session:
     @property
     def token(self) -> str:
         """Stands for all of the session's writes, or is empty."""
-        with self._lock:
+        with self._lock.get():
             return self._positions.token()
 
     def add(self, token: str) -> None:
         """Makes the session's queries reflect a token's writes too."""
-        with self._lock:
+        with self._lock.get():
             self._positions.add(token)
 
 
@@ -170,7 +171,7 @@ class Table:
         if retry and not request_id:
             raise ValueError("retry needs the request_id of the earlier try")
         reply = self._client._call(
-            "POST", f"{self._path}/{op}", writes=True, request_id=request_id or uuid.uuid4().hex, retry=retry, **body
+            "POST", f"{self._path}/{op}", writes=True, request_id=request_id or _new_request_id(), retry=retry, **body
         )
         if self._session:
             self._session.add(reply["token"])
@@ -259,6 +260,11 @@ class Index:
             if not page.cursor:
                 return
             options["cursor"] = page.cursor
+
+
+def _new_request_id() -> str:
+    """Returns a timestamped id, as docs/api.md describes. Its randomness is the system's, which no fork or seed repeats."""
+    return f"ff{time.time_ns() // 1000:014x}{os.urandom(5).hex()}4c4c31"
 
 
 def _row(reply: Mapping[str, Any]) -> Row:

@@ -6,10 +6,12 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from . import _json
-from ._errors import Error, NotCurrent, OutcomeUnknown, Unavailable, from_reply
+from ._errors import Error, Forbidden, NotCurrent, OutcomeUnknown, Unauthenticated, Unavailable, from_reply
+from ._process import PerProcess
 
 # All tries of a write fall well within the ten minutes for which its result is kept.
 _MAX_SECONDS = 180.0
@@ -19,21 +21,34 @@ _SHARE_OF_ONE_TRY = 1 / 3
 _SHARE_OF_THE_NODE = 0.8
 _MAX_IDLE_CONNECTIONS = 16
 
+# It has no state, so forked workers do not pause in step, and an application's seed is left alone.
+_random = random.SystemRandom()
+
+_Idle = dict[str, deque[http.client.HTTPConnection]]
+
+
+def _close_all(idle: _Idle) -> None:
+    """Closing sends nothing while another process has the socket open, so a child may close its parent's."""
+    for connections in idle.values():
+        with suppress(IndexError):
+            while True:
+                connections.pop().close()
+
 
 class Transport:
+    """A connection has one user at a time, and is idle only once its last reply has been read whole."""
+
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None, api_key: str | None) -> None:
         self._addresses = list(addresses)
         self._tls = tls
         self._headers = {"Content-Type": "application/json"}
         if api_key:
             self._headers["Authorization"] = "Bearer " + api_key
-        self._idle: dict[str, deque[http.client.HTTPConnection]] = {a: deque() for a in addresses}
-        self._node = random.randrange(len(addresses))
+        self._idle: PerProcess[_Idle] = PerProcess(lambda: {a: deque() for a in addresses}, _close_all)
+        self._node = _random.randrange(len(addresses))
 
     def close(self) -> None:
-        for idle in self._idle.values():
-            while idle:
-                idle.pop().close()
+        _close_all(self._idle.get())
 
     def call(self, method: str, path: str, body: Mapping[str, object], timeout: float, *, writes: bool = False) -> Any:
         """A request that writes must have a request_id, or be safe to repeat."""
@@ -52,8 +67,13 @@ class Transport:
                 setback, in_doubt = error, writes
             except (Unavailable, NotCurrent) as error:
                 setback = error
+            except (Unauthenticated, Forbidden) as error:
+                if not in_doubt:
+                    raise
+                setback = error  # It says nothing of the earlier tries.
+                break
             self._node = (node + 1) % len(self._addresses)
-            time.sleep(max(0, min(setback.retry_after + random.uniform(pause / 2, pause), deadline - time.monotonic())))
+            time.sleep(max(0, min(setback.retry_after + _random.uniform(pause / 2, pause), deadline - time.monotonic())))
             pause = min(2 * pause, 0.2)
         if in_doubt:
             unknown = OutcomeUnknown(f"the write may or may not take effect: {setback}")
@@ -64,7 +84,8 @@ class Transport:
     def _try(self, address: str, method: str, path: str, body: Mapping[str, object], seconds: float) -> Any:
         url = f"/v1/{path}?timeout_ms={int(seconds * _SHARE_OF_THE_NODE * 1000) + 1}"
         payload = _json.encode(body).encode() if body else None
-        connection = self._connect(address, seconds)
+        idle = self._idle.get()[address]
+        connection = self._connect(address, idle, seconds)
         try:
             connection.request(method, url, payload, self._headers)
             response = connection.getresponse()
@@ -73,17 +94,20 @@ class Transport:
         except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError) as cause:
             connection.close()
             raise OutcomeUnknown(f"no usable reply from {address}: {cause!r}") from cause
-        if connection.sock and len(self._idle[address]) < _MAX_IDLE_CONNECTIONS:
-            self._idle[address].append(connection)
+        except BaseException:  # KeyboardInterrupt, or a worker's own timeout: the reply is still to come.
+            connection.close()
+            raise
+        if connection.sock and len(idle) < _MAX_IDLE_CONNECTIONS:
+            idle.append(connection)
         else:
             connection.close()
         if refusal:
             raise refusal
         return reply
 
-    def _connect(self, address: str, seconds: float) -> http.client.HTTPConnection:
+    def _connect(self, address: str, idle: deque[http.client.HTTPConnection], seconds: float) -> http.client.HTTPConnection:
         try:
-            connection = self._idle[address].pop()
+            connection = idle.pop()
         except IndexError:
             if self._tls:
                 connection = http.client.HTTPSConnection(address, timeout=seconds, context=self._tls)

@@ -27,6 +27,8 @@ const (
 	Drift_MISSING      Drift_Kind = 0
 	Drift_EXTRA        Drift_Kind = 1
 	Drift_WRONG_FIELDS Drift_Kind = 2
+	// The record should have an entry, and cannot. Only a write to it mends that.
+	Drift_UNINDEXABLE Drift_Kind = 3
 )
 
 // Enum value maps for Drift_Kind.
@@ -35,11 +37,13 @@ var (
 		0: "MISSING",
 		1: "EXTRA",
 		2: "WRONG_FIELDS",
+		3: "UNINDEXABLE",
 	}
 	Drift_Kind_value = map[string]int32{
 		"MISSING":      0,
 		"EXTRA":        1,
 		"WRONG_FIELDS": 2,
+		"UNINDEXABLE":  3,
 	}
 )
 
@@ -900,7 +904,7 @@ type Drift struct {
 	Key      []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Entry    []byte `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
 	Repaired bool   `protobuf:"varint,5,opt,name=repaired,proto3" json:"repaired,omitempty"`
-	// Why a repair was refused.
+	// Why a repair was refused, or the record is unindexable.
 	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1526,7 +1530,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\achecked\x18\x01 \x01(\rR\achecked\x12*\n" +
 	"\x05drift\x18\x02 \x03(\v2\x14.ledgerline.v1.DriftR\x05drift\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\rR\tunsettled\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xe7\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xf8\x01\n" +
 	"\x05Drift\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12\x1f\n" +
 	"\vindex_shard\x18\x02 \x01(\rR\n" +
@@ -1534,11 +1538,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x1a\n" +
 	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"0\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"A\n" +
 	"\x04Kind\x12\v\n" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
-	"\fWRONG_FIELDS\x10\x02\"\x0f\n" +
+	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
+	"\vUNINDEXABLE\x10\x03\"\x0f\n" +
 	"\rStatusRequest\"\x82\x02\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +

@@ -48,3 +48,6 @@ func (e *Error) InDoubt() *Error {
 	doubt.RetryAfterMs = e.RetryAfterMs
 	return doubt
 }
+
+// MaxListed bounds the duplicates, and the unindexable records, that a failed build lists.
+const MaxListed = 20

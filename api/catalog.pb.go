@@ -237,7 +237,7 @@ func (x Shard_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shard_Kind.Descriptor instead.
 func (Shard_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_catalog_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Delta brings a copy of the catalog from one version to a later one. It holds
@@ -867,9 +867,11 @@ type Index struct {
 	Frozen []*Spread `protobuf:"bytes,7,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	// It replaces a build that was once ready, so a unique one refuses claims
 	// until it is ready itself.
-	Rebuild       bool         `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	Failure       string       `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
-	Duplicates    []*Duplicate `protobuf:"bytes,10,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	Rebuild bool   `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	Failure string `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The first few records that made a build fail.
+	Duplicates    []*Duplicate   `protobuf:"bytes,10,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	Unindexable   []*Unindexable `protobuf:"bytes,14,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *Index) GetDuplicates() []*Duplicate {
 	return nil
 }
 
+func (x *Index) GetUnindexable() []*Unindexable {
+	if x != nil {
+		return x.Unindexable
+	}
+	return nil
+}
+
 // Spread says over how many buckets a value is spread.
 type Spread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1031,8 +1040,8 @@ func (x *Spread) GetWidth() uint32 {
 // Duplicate names records that share a value of a unique index.
 type Duplicate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order-preserving encoding.
-	Value         []byte   `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Documents: the partition fields, and each record's key.
+	Match         []byte   `protobuf:"bytes,1,opt,name=match,proto3" json:"match,omitempty"`
 	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1068,9 +1077,9 @@ func (*Duplicate) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Duplicate) GetValue() []byte {
+func (x *Duplicate) GetMatch() []byte {
 	if x != nil {
-		return x.Value
+		return x.Match
 	}
 	return nil
 }
@@ -1080,6 +1089,61 @@ func (x *Duplicate) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+// Unindexable names a record that should have an entry, and cannot.
+type Unindexable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Document.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// What a write of this record would be refused with.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unindexable) Reset() {
+	*x = Unindexable{}
+	mi := &file_api_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unindexable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unindexable) ProtoMessage() {}
+
+func (x *Unindexable) ProtoReflect() protoreflect.Message {
+	mi := &file_api_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unindexable.ProtoReflect.Descriptor instead.
+func (*Unindexable) Descriptor() ([]byte, []int) {
+	return file_api_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Unindexable) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Unindexable) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 // Shard says where a shard's replicas are, or are to be. The list of members
@@ -1105,7 +1169,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_catalog_proto_msgTypes[10]
+	mi := &file_api_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1181,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[10]
+	mi := &file_api_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1194,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{10}
+	return file_api_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -1211,7 +1275,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_catalog_proto_msgTypes[11]
+	mi := &file_api_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1287,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[11]
+	mi := &file_api_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1300,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{11}
+	return file_api_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1333,7 +1397,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x10case_insensitive\x18\x06 \x01(\bR\x0fcaseInsensitive\x12\x16\n" +
 	"\x06shards\x18\a \x01(\rR\x06shards\x12!\n" +
 	"\fno_spreading\x18\b \x01(\bR\vnoSpreading\x12\"\n" +
-	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\xde\x03\n" +
+	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\x9c\x04\n" +
 	"\x05Index\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -1349,7 +1413,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\n" +
 	" \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
-	"duplicates\"V\n" +
+	"duplicates\x12<\n" +
+	"\vunindexable\x18\x0e \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"V\n" +
 	"\x05State\x12\f\n" +
 	"\bSAMPLING\x10\x00\x12\f\n" +
 	"\bBUILDING\x10\x01\x12\t\n" +
@@ -1362,8 +1427,11 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\"5\n" +
 	"\tDuplicate\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xdf\x02\n" +
+	"\x05match\x18\x01 \x01(\fR\x05match\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
+	"\vUnindexable\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xdf\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1397,7 +1465,7 @@ func file_api_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_api_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_catalog_proto_goTypes = []any{
 	(Grant_Right)(0),        // 0: ledgerline.v1.Grant.Right
 	(Node_State)(0),         // 1: ledgerline.v1.Node.State
@@ -1413,13 +1481,14 @@ var file_api_catalog_proto_goTypes = []any{
 	(*Index)(nil),           // 11: ledgerline.v1.Index
 	(*Spread)(nil),          // 12: ledgerline.v1.Spread
 	(*Duplicate)(nil),       // 13: ledgerline.v1.Duplicate
-	(*Shard)(nil),           // 14: ledgerline.v1.Shard
-	(*Member)(nil),          // 15: ledgerline.v1.Member
+	(*Unindexable)(nil),     // 14: ledgerline.v1.Unindexable
+	(*Shard)(nil),           // 15: ledgerline.v1.Shard
+	(*Member)(nil),          // 16: ledgerline.v1.Member
 }
 var file_api_catalog_proto_depIdxs = []int32{
 	7,  // 0: ledgerline.v1.Delta.nodes:type_name -> ledgerline.v1.Node
 	9,  // 1: ledgerline.v1.Delta.tables:type_name -> ledgerline.v1.Table
-	14, // 2: ledgerline.v1.Delta.shards:type_name -> ledgerline.v1.Shard
+	15, // 2: ledgerline.v1.Delta.shards:type_name -> ledgerline.v1.Shard
 	5,  // 3: ledgerline.v1.Delta.api_keys:type_name -> ledgerline.v1.APIKey
 	6,  // 4: ledgerline.v1.APIKey.grants:type_name -> ledgerline.v1.Grant
 	0,  // 5: ledgerline.v1.Grant.right:type_name -> ledgerline.v1.Grant.Right
@@ -1431,14 +1500,15 @@ var file_api_catalog_proto_depIdxs = []int32{
 	2,  // 11: ledgerline.v1.Index.state:type_name -> ledgerline.v1.Index.State
 	12, // 12: ledgerline.v1.Index.frozen:type_name -> ledgerline.v1.Spread
 	13, // 13: ledgerline.v1.Index.duplicates:type_name -> ledgerline.v1.Duplicate
-	3,  // 14: ledgerline.v1.Shard.kind:type_name -> ledgerline.v1.Shard.Kind
-	15, // 15: ledgerline.v1.Shard.members:type_name -> ledgerline.v1.Member
-	15, // 16: ledgerline.v1.Shard.founders:type_name -> ledgerline.v1.Member
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 14: ledgerline.v1.Index.unindexable:type_name -> ledgerline.v1.Unindexable
+	3,  // 15: ledgerline.v1.Shard.kind:type_name -> ledgerline.v1.Shard.Kind
+	16, // 16: ledgerline.v1.Shard.members:type_name -> ledgerline.v1.Member
+	16, // 17: ledgerline.v1.Shard.founders:type_name -> ledgerline.v1.Member
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_catalog_proto_init() }
@@ -1452,7 +1522,7 @@ func file_api_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_catalog_proto_rawDesc), len(file_api_catalog_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

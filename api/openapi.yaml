@@ -332,6 +332,7 @@ components:
         spreads: {type: array, items: {type: object, required: [match, width], properties: {match: *key, width: *integer}}}
         failure: {type: string}
         duplicates: {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
+        unindexable: {type: array, items: {type: object, required: [key, reason], properties: {key: *key, reason: {type: string}}}}
     Indexes:
       type: object
       required: [indexes]

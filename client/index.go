@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // Index is one of a table's indexes.
@@ -18,7 +20,8 @@ type Index struct {
 func (t Table) Index(name string) Index { return Index{table: t, name: name} }
 
 // IndexSpec defines an index. Only Partition is required. A record that lacks a
-// partition or sort field is not in the index.
+// partition or sort field is not in the index. A field inside a map is named by its
+// path, as in "profile.email".
 type IndexSpec struct {
 	// Partition names the fields that every query gives a value for.
 	Partition []string
@@ -28,7 +31,7 @@ type IndexSpec struct {
 	Where any
 	// Include names more fields for the rows to carry.
 	Include []string
-	// Unique refuses a write that would give two records the same partition fields.
+	// Unique refuses a write that would give two records the same partition fields. It rules out Sort.
 	Unique bool
 	// CaseInsensitive compares text in the partition fields without regard to case.
 	CaseInsensitive bool
@@ -65,7 +68,8 @@ func (x Index) Drop(ctx context.Context) error {
 	return err
 }
 
-// Status returns the index's definition, state, progress and lag.
+// Status returns the index's definition, state, progress and lag. If the build has failed,
+// its Duplicates or Unindexable list the records at fault, by keys that are each a [record.Doc].
 func (x Index) Status(ctx context.Context) (*api.IndexStatusReply, error) {
 	return x.table.client.IndexStatus(ctx, x.fullName())
 }
@@ -102,5 +106,13 @@ func (x Index) AwaitReady(ctx context.Context, watch func(*api.IndexStatusReply)
 func (x Index) fullName() *api.IndexName { return &api.IndexName{Table: x.table.name, Index: x.name} }
 
 func buildFailed(index *api.Index) error {
-	return api.Errorf(api.Error_INDEX_NOT_READY, "the build of index %q failed: %s", index.Name, index.Failure)
+	var example string
+	switch {
+	case len(index.Unindexable) > 0:
+		first := index.Unindexable[0]
+		example = fmt.Sprintf(" (the index's status lists them; the first is %v: %s)", record.Doc(first.Key), first.Reason)
+	case len(index.Duplicates) > 0:
+		example = fmt.Sprintf(" (the index's status lists them; the first is %v)", record.Doc(index.Duplicates[0].Match))
+	}
+	return api.Errorf(api.Error_INDEX_NOT_READY, "the build of index %q failed: %s%s", index.Name, index.Failure, example)
 }

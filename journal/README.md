@@ -9,6 +9,8 @@ machines, and each file says how far to trust its own.
 - [hot-values](hot-values.md): spreading, sharing a page, and relays instead of reads from followers.
 - [overload](overload.md): an allowance for each lane, back-pressure, and long outages.
 - [backfill](backfill.md): the index shards pace a build, and its chunks must not come in bursts.
+- [unindexable-records](unindexable-records.md): a record that an index cannot hold fails its build.
+- [paths](paths.md): `profile.email` names a value however its record nests it.
 - [verifying-an-index](verifying-an-index.md): a difference is drift only if its record stood still.
 
 **The store**

@@ -23,7 +23,7 @@ var (
 	errTooLarge  = fmt.Errorf("too large: a record's size may be at most %d KB", MaxBytes>>10)
 	errTooDeep   = fmt.Errorf("nested too deep: the depth may be at most %d", MaxDepth)
 	errUTF8      = errors.New("invalid UTF-8")
-	errBytesName = fmt.Errorf("a map whose only field is %q stands for bytes, and must hold them as base64 text", bytesName)
+	errBytesName = fmt.Errorf("a map whose only field is %q stands for bytes, and must hold them as base64 text", BytesName)
 )
 
 // Check returns an [api.Error] with code INVALID unless doc is a document that
@@ -68,7 +68,7 @@ func checkFields(d Doc, depth int) error {
 	if name, ok := repeated(names); ok {
 		return fmt.Errorf("duplicate field %.64q", string(name))
 	}
-	if depth > 1 && len(names) == 1 && string(names[0]) == bytesName {
+	if depth > 1 && len(names) == 1 && string(names[0]) == BytesName {
 		return errBytesName
 	}
 	return nil

@@ -11,9 +11,13 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// JSON has no bytes, so they are written {"$bytes": "base64"}. Check refuses
+// BytesName is how JSON, which has no bytes, spells them: {"$bytes": "base64"}. Check refuses
 // the maps that would look the same, so every document survives a round trip.
-const bytesName = "$bytes"
+const BytesName = "$bytes"
+
+// maxParsedBytes bounds a map while it is parsed. It may yet turn out to be bytes, which take
+// a third more room in base64. Check applies the exact limit.
+const maxParsedBytes = MaxBytes * 3 / 2
 
 // FromJSON converts a JSON object, and checks the result as [Check] does.
 // Numbers keep their spelling, and {"$bytes": "base64"} stands for bytes.
@@ -72,7 +76,7 @@ func (p parser) fields(doc Doc) (Doc, error) {
 		if err != nil {
 			return nil, inField([]byte(name), p.StackDepth(), err)
 		}
-		if doc = doc.With(name, v); len(doc) > MaxBytes {
+		if doc = doc.With(name, v); len(doc) > maxParsedBytes {
 			return nil, errTooLarge
 		}
 	}
@@ -116,7 +120,7 @@ func (p parser) value() (Value, error) {
 		return p.items()
 	}
 	doc, err := p.fields(nil)
-	if name, v, rest, ok := doc.next(); ok && len(rest) == 0 && string(name) == bytesName && v.Kind() == KindText {
+	if name, v, rest, ok := doc.next(); ok && len(rest) == 0 && string(name) == BytesName && v.Kind() == KindText {
 		if b, err := base64.StdEncoding.Strict().AppendDecode(nil, v.Raw()); err == nil {
 			return Bytes(b), nil
 		}
@@ -153,7 +157,7 @@ func (v Value) AppendJSON(dst []byte) []byte {
 		dst, _ = jsontext.AppendQuote(dst, v.Raw())
 		return dst
 	case tagBinary:
-		dst = append(dst, `{"`+bytesName+`":"`...)
+		dst = append(dst, `{"`+BytesName+`":"`...)
 		return append(base64.StdEncoding.AppendEncode(dst, v.Raw()), `"}`...)
 	case tagMap:
 		return Doc(v.Raw()).AppendJSON(dst)

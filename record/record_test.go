@@ -243,3 +243,17 @@ func FuzzJSON(f *testing.F) {
 		}
 	})
 }
+
+// Bytes take a third more room in JSON, which must not count against the limit.
+func TestTheLargestBytesSurviveJSON(t *testing.T) {
+	doc := record.Doc{}.With("b", record.Bytes(make([]byte, record.MaxBytes-15)))
+	if len(doc) != record.MaxBytes {
+		t.Fatalf("the document has %d bytes", len(doc))
+	}
+	if back, err := record.FromJSON(doc.AppendJSON(nil)); err != nil || string(back) != string(doc) {
+		t.Errorf("it came back with %d bytes: %v", len(back), err)
+	}
+	if _, err := record.FromJSON(doc.With("c", record.Null()).AppendJSON(nil)); err == nil {
+		t.Error("a larger one was accepted")
+	}
+}

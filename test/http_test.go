@@ -21,6 +21,7 @@ func TestHTTP(t *testing.T) {
 	c.run("scans", httpScans)
 	c.run("queries", httpQueries)
 	c.run("unique values", httpUniqueValues)
+	c.run("paths", httpPaths)
 	c.run("builds", httpBuilds)
 	c.run("the cluster", httpCluster)
 	c.run("bad writes", httpBadWrites)
@@ -202,6 +203,19 @@ func httpUniqueValues(c curl) {
 	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"email": "ada@example.com"}`)), "[[2]]")
 }
 
+func httpPaths(c curl) {
+	const lookup = "POST people/indexes/by_email/query"
+	c.ok("PUT people", `{"key": ["id"], "shards": 2}`)
+	c.ok("POST people/put", `{"record": {"id": 1, "profile": {"email": "a@x", "age": 36}}}`)
+	c.build("people/indexes/by_email", `{"partition": ["profile.email"], "unique": true, "shards": 2}`)
+	c.refused(c.do("POST people/put", `{"record": {"id": 2, "profile": {"email": "a@x"}}}`), "409 duplicate", "by_email")
+	c.refused(c.do("POST people/put", `{"record": {"id": 2, "profile.email": "a@x"}}`), "409 duplicate", "by_email")
+	c.refused(c.do("POST people/put", `{"record": {"id": 2, "profile": [{"email": "a@x"}]}}`), "400 invalid", "a list")
+	c.refused(c.do("POST people/update", `{"key": {"id": 1}, "remove": ["profile.email"]}`), "400 invalid", "top-level")
+	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"profile.email": "a@x"}`)), "[[1]]")
+	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"profile": {"email": "a@x"}}, "filter": [{"field": "profile.age", "op": "gt", "value": 30}]`)), "[[1]]")
+}
+
 func httpBuilds(c curl) {
 	const index, query = "builds/indexes/by_a", `{"match": {"a": 1}}`
 	c.ok("PUT builds", `{"key": ["id"], "shards": 3}`)
@@ -209,6 +223,11 @@ func httpBuilds(c curl) {
 		c.ok("POST builds/put", `{"record": {"id": %d, "a": %s}}`, id, a)
 	}
 	failed := c.build(index, `{"partition": ["a"], "unique": true, "shards": 2}`)
+	c.equal(failed.get("state"), `"failed"`)
+	c.equal(failed.get("unindexable"), `[{"key":{"id":3},"reason":"indexed: field \"a\": a list cannot be part of a key: use text, a number, a boolean or bytes"}]`)
+	c.refused(c.do("POST "+index+"/query", query), "503 index_not_ready", "a list")
+	c.ok("POST builds/update", `{"key": {"id": 3}, "set": {"a": 3}}`)
+	failed = c.build(index, `{"partition": ["a"], "unique": true, "shards": 2}`)
 	c.equal(failed.get("state"), `"failed"`)
 	c.equal(failed.get("duplicates"), `[{"match":{"a":1},"keys":[{"id":0},{"id":1}]}]`)
 	c.refused(c.do("POST "+index+"/query", query), "503 index_not_ready", "")

@@ -110,7 +110,7 @@ func (r Rights) Redact(delta *api.Delta) *api.Delta {
 	for _, table := range delta.Tables {
 		if !r.Allow(table.Name, api.Grant_READ) {
 			for _, index := range table.Indexes {
-				index.Frozen, index.Duplicates, index.Failure = nil, nil, ""
+				index.Frozen, index.Duplicates, index.Unindexable, index.Failure = nil, nil, nil, ""
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/failpoint"
+	"github.com/ledgerline/ledgerline/internal/keys"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -14,6 +15,10 @@ import (
 // A backfill reads the shard once, a chunk at a time, from its present state.
 // Each entry carries its record's version, which settles any race with the
 // change log. The cursor is logged once every destination has the chunk.
+//
+// An unindexable record is logged with the cursor, so no later leader forgets it. The scan
+// goes on, to list the others, but never tells the destinations that it is done. So the
+// index cannot become ready, whenever the catalog hears of the record and fails the build.
 //
 // Two things pace it. The lane spares it only the time that clients leave over,
 // and each destination says when it wants the next chunk.
@@ -95,7 +100,11 @@ func (l *leader) readSlice(c *chunk) {
 			c.progress.Cursor, atEnd = bytes.Clone(key), false
 			return false
 		}
-		if e := b.placed(key, stored); e != nil {
+		e, unindexable := b.placed(key, stored)
+		if listed := c.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
+			c.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(l.table.Key, key), Reason: unindexable.Message})
+		}
+		if e != nil {
 			e.Version = stored.Version
 			c.entries[e.Shard] = append(c.entries[e.Shard], e)
 			c.size += len(e.Key) + len(e.Fields)
@@ -118,12 +127,14 @@ func (l *leader) readSlice(c *chunk) {
 	}
 	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
 		failpoint.Hit("chunk-delivered")
-		if !atEnd {
+		if atEnd {
+			c.progress.Cursor, c.progress.Done = nil, true
+		}
+		if !atEnd || len(c.progress.Unindexable) > 0 {
 			l.logProgress(c)
 			return
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
-		c.progress.Cursor, c.progress.Done = nil, true
 		lsn := l.state.Lsn
 		l.sendChunk(c, func(uint32) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn} }, func() {
 			failpoint.Hit("scan-done")

@@ -12,11 +12,12 @@ import (
 // addEffects adds what a write does to one index, and notes the intents that this needs.
 func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
 	c := w.commit
-	// A record from before the index may have a value that cannot be indexed.
-	// It has no entry, and may still be written to.
+	// No write makes a record unindexable, so a scan meets every one that stays so. One from
+	// before the build has no entry. It may be mended or deleted, and an index that
+	// promises nothing yet is no reason to refuse its other writes.
 	before, had, oldErr := b.entry(old.Record, w.key)
 	after, has, err := b.entry(c.Record, w.key)
-	if err != nil && oldErr == nil {
+	if err != nil && (oldErr == nil || b.State == api.Index_READY) {
 		return shard.AsError(err)
 	}
 
@@ -75,12 +76,16 @@ func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
 }
 
 // placed returns the effect that puts a stored record's entry where it belongs, or nil if it has none.
-func (b *build) placed(key []byte, stored *wire.Stored) *wire.Effect {
-	entry, ok, _ := b.entry(stored.Record, key)
-	if !ok {
-		return nil
+// The error says why the record is unindexable.
+func (b *build) placed(key []byte, stored *wire.Stored) (*wire.Effect, *api.Error) {
+	entry, ok, err := b.entry(stored.Record, key)
+	switch {
+	case err != nil:
+		return nil, shard.AsError(err)
+	case !ok:
+		return nil, nil
 	}
-	return b.effect(wire.Effect_PUT, entry, b.widthOf(stored, valueOf(entry)))
+	return b.effect(wire.Effect_PUT, entry, b.widthOf(stored, valueOf(entry))), nil
 }
 
 // effect routes an entry to its bucket.

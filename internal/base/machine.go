@@ -127,7 +127,9 @@ func (m *machine) Apply(data []byte) any {
 		m.define(c.Define.CloneVT())
 	case c.Scanned != nil:
 		if b := m.build(c.Scanned.Build); b != nil {
-			b.scan.Cursor, b.scan.Rows, b.scan.Done = bytes.Clone(c.Scanned.Cursor), c.Scanned.Rows, c.Scanned.Done
+			scanned := c.Scanned.CloneVT()
+			b.scan.Cursor, b.scan.Rows, b.scan.Done = scanned.Cursor, scanned.Rows, scanned.Done
+			b.scan.Unindexable = scanned.Unindexable
 		}
 	case c.Trim != 0:
 		m.trim(c.Trim)

@@ -16,7 +16,8 @@ const (
 )
 
 // sample counts the values of the shard's first and last records. Keys often
-// rise with time, so these are its oldest and its newest. Any answer is safe.
+// rise with time, so these are its oldest and its newest. Any answer is safe,
+// so an unindexable record is left to the scan.
 func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 	x, counts := schema.NewIndex(l.table, s.Definition), map[string]uint32{}
 	reply := &wire.SampleReply{Rows: l.state.Rows}

@@ -21,8 +21,9 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 	}
 	reply, size := &wire.ExpectReply{Lsn: l.state.Lsn}, 0
 	add := func(key []byte, stored *wire.Stored) {
-		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version}
-		if e := b.placed(key, stored); e != nil {
+		e, unindexable := b.placed(key, stored)
+		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
+		if e != nil {
 			expected.Entry = &wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: schema.Hash(e.Fields)}
 		}
 		reply.Records, size = append(reply.Records, expected), size+len(stored.Record)
@@ -55,7 +56,8 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 	if err != nil {
 		return err
 	}
-	entry, effect := w.repair.Entry, b.placed(w.key, now)
+	entry := w.repair.Entry
+	effect, _ := b.placed(w.key, now) // An unindexable record keeps no entry.
 	if effect.GetShard() != entry.Shard || !bytes.Equal(effect.Key, entry.Key) {
 		effect = &wire.Effect{Op: wire.Effect_DELETE, Shard: entry.Shard, Key: entry.Key, RecordAt: entry.RecordAt}
 	} else if b.Definition.Unique {

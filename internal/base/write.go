@@ -146,6 +146,9 @@ func (l *leader) evaluate(w *write) *api.Error {
 	case w.Op == api.WriteRequest_DELETE:
 		c.Op = wire.Commit_DELETE
 	default:
+		if err := schema.CheckUpdateOf(old.Record, w.Fields, w.Remove); err != nil {
+			return shard.AsError(err)
+		}
 		c.Op, c.Record = wire.Commit_REPLACE, record.Update(old.Record, w.Fields, w.Remove)
 		if len(c.Record) > record.MaxBytes {
 			return api.Errorf(api.Error_INVALID, "the update would make the record %d bytes, and the limit is %d", len(c.Record), record.MaxBytes)

@@ -12,7 +12,7 @@ import (
 //
 //	SAMPLING ─▶ BUILDING ─▶ READY ─▶ RETIRING ─▶ DROPPING ─▶ gone
 //	               │          └─ lost ─▶ DROPPING, and a new build is BUILDING
-//	               └─ duplicates ─▶ FAILED
+//	               └─ duplicates, or unindexable records ─▶ FAILED
 //
 // Index shards go last, after every base shard has logged that it no longer
 // keeps the build. Until then a write may still need to place a claim there.
@@ -20,8 +20,6 @@ import (
 const (
 	// retirePatience is how long a dropped index waits for its shards to refuse queries.
 	retirePatience = 2 * time.Second
-	// maxDuplicates bounds what a failed build lists.
-	maxDuplicates = 20
 )
 
 // tendTable takes a table and its builds one step further, where they can go.
@@ -82,7 +80,12 @@ func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 		covered, lost = covered && r.GetIndex().GetCovered(), lost || r.GetIndex().GetLost()
 		duplicates = append(duplicates, r.GetIndex().GetDuplicates()...)
 	}
+	unindexable := l.unindexable(t, x)
 	switch {
+	case len(unindexable) > 0:
+		next := l.setState(e, t, x, api.Index_FAILED)
+		next.Failure = "some records cannot be indexed; change or delete them, then create the index again"
+		next.Unindexable = unindexable
 	case lost:
 		if l.canPlace() {
 			l.rebuild(e, t, x, reports)
@@ -91,10 +94,34 @@ func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 	case len(duplicates) > 0:
 		next := l.setState(e, t, x, api.Index_FAILED)
 		next.Failure = "several records share a value of this unique index; change or delete them, then create the index again"
-		next.Duplicates = duplicates[:min(len(duplicates), maxDuplicates)]
+		next.Duplicates = duplicates[:min(len(duplicates), api.MaxListed)]
 	case covered && every(t.Indexes, func(old *api.Index) bool { return !l.waitsFor(x, old) }):
 		l.setState(e, t, x, api.Index_READY)
 	}
+}
+
+// unindexable returns the records that a build's scans could not index, once the list is
+// full or every scan has ended. Failing at the first would have the user mend one for each build.
+func (l *leader) unindexable(t *api.Table, x *api.Index) (found []*api.Unindexable) {
+	if x.State != api.Index_BUILDING {
+		return nil
+	}
+	ended := 0
+	for _, r := range l.roll.heard.reports(l.ahead, t.Ranges) {
+		for _, scan := range r.GetBase().GetScans() {
+			if scan.Build != x.Build {
+				continue
+			}
+			found = append(found, scan.Unindexable...)
+			if scan.Done {
+				ended++
+			}
+		}
+	}
+	if len(found) < api.MaxListed && ended < len(t.Ranges) {
+		return nil
+	}
+	return found[:min(len(found), api.MaxListed)]
 }
 
 // rebuild replaces a build that has fallen off a change log. Both happen in

@@ -216,12 +216,12 @@ func TestDuplicatesFailABuild(t *testing.T) {
 	w := worldWithOrders(t, 5)
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if s.Build == 1 {
-			r.Index.Covered, r.Index.Duplicates = false, slices.Repeat([]*api.Duplicate{{Value: []byte("v")}}, 30)
+			r.Index.Covered, r.Index.Duplicates = false, slices.Repeat([]*api.Duplicate{{Match: []byte("v")}}, 30)
 		}
 	}
 	w.do(w.createIndex(true))
 	w.settlesAt("FAILED")
-	if x := w.orders().Indexes[0]; len(x.Duplicates) != maxDuplicates || len(x.Ranges) != 0 || len(w.view().Shards()) != 1+12 {
+	if x := w.orders().Indexes[0]; len(x.Duplicates) != api.MaxListed || len(x.Ranges) != 0 || len(w.view().Shards()) != 1+12 {
 		t.Errorf("the failed build is %v", x)
 	}
 	w.hasProblem("orders/by_status has failed")
@@ -297,4 +297,31 @@ func TestDeclaredSpreadGoesToTheFirstBucket(t *testing.T) {
 		return &wire.Reply{}
 	}
 	w.must(declare(4))
+}
+
+func TestUnindexableRecordsFailABuildOnceTheirListIsWhole(t *testing.T) {
+	for name, found := range map[string]int{"every scan has ended": 1, "the list is full": 2} {
+		t.Run(name, func(t *testing.T) {
+			w, done := worldWithOrders(t, 5), false
+			w.tamper = func(s *api.Shard, r *wire.Report) {
+				switch s.Kind {
+				case api.Shard_INDEX:
+					r.Index.Covered = false
+				case api.Shard_BASE:
+					r.Base.Scans = []*wire.ScanReport{{Build: 1, Done: done, Unindexable: slices.Repeat([]*api.Unindexable{{Reason: "a list"}}, found)}}
+				default:
+				}
+			}
+			w.do(w.createIndex(false))
+			if 12*found < api.MaxListed {
+				w.settlesAt("BUILDING")
+				done = true
+			}
+			w.settlesAt("FAILED")
+			if x := w.orders().Indexes[0]; len(x.Unindexable) != min(12*found, api.MaxListed) {
+				t.Errorf("the failed build is %v", x)
+			}
+			w.hasProblem("cannot be indexed")
+		})
+	}
 }

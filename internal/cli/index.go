@@ -37,7 +37,8 @@ func indexCreateCommand() *cobra.Command {
 		Short: "Build an index while writes go on",
 		Long: `Starts a build and shows its progress until the index is ready. The build belongs
 to the cluster: it goes on after Ctrl-C, and the same command watches it again.
-A unique index over duplicates fails, and lists them.`,
+A build fails over records that cannot be indexed, and a unique one over duplicates,
+and lists them. A field inside a map is named by its path, as in profile.email.`,
 		Example: `  ledgerline index create accounts by_email --partition email --unique --case-insensitive
   ledgerline index create orders open_by_merchant --partition merchant_id \
       --sort created_at --where status=open --include buyer_id,total`,
@@ -88,8 +89,8 @@ func (r *remote) watchBuild(ctx context.Context, tableName, name string) error {
 	return errors.Join(failure, r.show(index, func() {
 		if failure == nil {
 			r.say("Index %s/%s is ready, after %s.", tableName, name, time.Since(began).Round(10*time.Millisecond))
-		} else if len(index.Duplicates) > 0 {
-			r.duplicates(index.Duplicates)
+		} else {
+			r.offenders(index)
 		}
 	}))
 }
@@ -226,10 +227,23 @@ func (p printer) index(x describe.Index) {
 		p.say("")
 		p.grid(rows)
 	}
-	if len(x.Duplicates) > 0 {
+	if x.State == "failed" {
 		p.say("")
-		p.duplicates(x.Duplicates)
+		p.offenders(x)
 	}
+}
+
+// offenders lists the records that made a build fail.
+func (p printer) offenders(x describe.Index) {
+	if len(x.Duplicates) > 0 {
+		p.duplicates(x.Duplicates)
+		return
+	}
+	rows := [][]any{{"UNINDEXABLE RECORD", "REASON"}}
+	for _, u := range x.Unindexable {
+		rows = append(rows, []any{plain(u.Key.String()), plain(u.Reason)})
+	}
+	p.grid(rows)
 }
 
 func (p printer) duplicates(duplicates []describe.Duplicate) {

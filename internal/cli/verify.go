@@ -37,8 +37,8 @@ func indexVerifyCommand() *cobra.Command {
 		Use:   "verify TABLE INDEX",
 		Short: "Compare an index with its table, and mend what differs",
 		Long: `Reads every entry and every record while writes go on, and lists the entries that
-are missing, extra or have the wrong fields. Lag is never taken for drift. The exit
-code is 1 if any drift is left.`,
+are missing, extra or have the wrong fields, and the records that cannot be indexed.
+Lag is never taken for drift. The exit code is 1 if any drift is left.`,
 		Example: "  ledgerline index verify orders open_by_merchant\n  ledgerline index verify orders open_by_merchant --repair",
 		Args:    argsFrom(2, 2),
 	}
@@ -54,7 +54,7 @@ code is 1 if any drift is left.`,
 		if *repair {
 			return errors.New("some drift could not be repaired")
 		}
-		return errors.New("the index has drifted from its table; --repair mends it")
+		return errors.New("the index has drifted from its table; --repair mends its entries, and an unindexable record must be changed or deleted")
 	})
 }
 

@@ -55,16 +55,17 @@ type Index struct {
 	Name  string `json:"name"`
 	Table string `json:"table"`
 	Definition
-	State       string      `json:"state"`
-	Progress    float64     `json:"progress"`
-	LagMS       *uint32     `json:"lag_ms"`
-	Paused      bool        `json:"paused"`
-	RowsScanned uint64      `json:"rows_scanned"`
-	RowsTotal   uint64      `json:"rows_total"`
-	Intents     uint64      `json:"intents"`
-	Spreads     []Spread    `json:"spreads"`
-	Failure     string      `json:"failure,omitzero"`
-	Duplicates  []Duplicate `json:"duplicates,omitzero"`
+	State       string        `json:"state"`
+	Progress    float64       `json:"progress"`
+	LagMS       *uint32       `json:"lag_ms"`
+	Paused      bool          `json:"paused"`
+	RowsScanned uint64        `json:"rows_scanned"`
+	RowsTotal   uint64        `json:"rows_total"`
+	Intents     uint64        `json:"intents"`
+	Spreads     []Spread      `json:"spreads"`
+	Failure     string        `json:"failure,omitzero"`
+	Duplicates  []Duplicate   `json:"duplicates,omitzero"`
+	Unindexable []Unindexable `json:"unindexable,omitzero"`
 }
 
 // Spread is a value and the number of its buckets.
@@ -77,6 +78,12 @@ type Spread struct {
 type Duplicate struct {
 	Match record.Doc   `json:"match"`
 	Keys  []record.Doc `json:"keys"`
+}
+
+// Unindexable names a record that an index cannot hold, and says why.
+type Unindexable struct {
+	Key    record.Doc `json:"key"`
+	Reason string     `json:"reason"`
 }
 
 // NewIndex describes an index of a table.
@@ -103,11 +110,14 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 		shown.Spreads = append(shown.Spreads, Spread{keys.Document(def.GetPartition(), s.Value), s.Width})
 	}
 	for _, d := range x.GetDuplicates() {
-		duplicate := Duplicate{Match: keys.Document(def.GetPartition(), d.Value)}
+		duplicate := Duplicate{Match: d.Match}
 		for _, key := range d.Keys {
-			duplicate.Keys = append(duplicate.Keys, keys.Document(table.GetKey(), key))
+			duplicate.Keys = append(duplicate.Keys, key)
 		}
 		shown.Duplicates = append(shown.Duplicates, duplicate)
+	}
+	for _, u := range x.GetUnindexable() {
+		shown.Unindexable = append(shown.Unindexable, Unindexable{u.Key, u.Reason})
 	}
 	return shown
 }

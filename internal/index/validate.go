@@ -17,7 +17,6 @@ import (
 const (
 	validateStep     = 1024
 	maxHoldersListed = 16
-	maxDuplicates    = 20
 )
 
 type validation struct {
@@ -56,7 +55,7 @@ func (l *leader) walk() {
 		return atEnd
 	})
 	switch {
-	case len(v.found) >= maxDuplicates || atEnd && len(v.found) > 0:
+	case len(v.found) >= api.MaxListed || atEnd && len(v.found) > 0:
 		v.duplicates = v.found
 	case atEnd:
 		l.propose(&wire.IndexCommand{Validated: true}, nil)
@@ -77,10 +76,10 @@ func (l *leader) examine(value []byte) {
 		return
 	}
 	l.indexer.catchUp(before, func() bool { return false }, func() {
-		duplicate := &api.Duplicate{Value: value}
+		duplicate := &api.Duplicate{Match: keys.Document(l.index.Definition.Partition, value)}
 		for _, h := range l.holders(value) {
 			if !h.claim && slices.ContainsFunc(before, func(b holder) bool { return b.version == h.version && bytes.Equal(b.key, h.key) }) {
-				duplicate.Keys = append(duplicate.Keys, h.recordKey())
+				duplicate.Keys = append(duplicate.Keys, keys.Document(l.table.Key, h.recordKey()))
 			}
 		}
 		if len(duplicate.Keys) < 2 {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/keys"
@@ -32,6 +33,19 @@ func newCondition(field string, op api.Condition_Op, v record.Value) (condition,
 	}
 	c.key, _ = keys.Append(nil, v)
 	return c, nil
+}
+
+// holdsIn needs every value at the condition's path to pass.
+func (c *condition) holdsIn(doc record.Doc) bool {
+	if !isNested(c.field) {
+		v, _ := doc.Get(c.field)
+		return c.holds(v)
+	}
+	values := appendValuesAt(nil, doc, c.field)
+	if len(values) == 0 {
+		return c.holds(nil)
+	}
+	return !slices.ContainsFunc(values, func(v record.Value) bool { return !c.holds(v) })
 }
 
 func (c *condition) holds(v record.Value) bool {

@@ -14,8 +14,9 @@ const MaxEntryKeyBytes = 4 << 10
 // Index is an index's definition, prepared for use. It never changes.
 type Index struct {
 	def *api.IndexDefinition
-	// names lists every field that an entry has, once. The rest refer to it by position.
+	// names lists the path of every field that an entry has, once. The rest refer to it by position.
 	names   []string
+	nested  bool  // some path has a dot
 	indexed []int // the partition fields, then the sort fields
 	where   []whereTerm
 	// identity ties a cursor to this order of this table, in whichever build.
@@ -34,8 +35,8 @@ type Entry struct {
 	// equals RecordAt.
 	Key              []byte
 	SortAt, RecordAt int
-	// Fields has the key, indexed, where and included fields, in an order that
-	// does not depend on the record's. It is nil in a unique index.
+	// Fields has the key, indexed, where and included fields. Unless some are nested,
+	// their order does not depend on the record's. It is nil in a unique index.
 	Fields record.Doc
 }
 
@@ -55,6 +56,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	for _, name := range def.Include {
 		x.position(name)
 	}
+	x.nested = slices.ContainsFunc(x.names, isNested)
 	return x
 }
 
@@ -67,7 +69,8 @@ func (x *Index) position(name string) int {
 
 // Entry returns a record's entry, which shares no memory with the record. There
 // is none if an indexed field is absent or null, or the where is unmet. It is an
-// error if the record should have one, but its fields cannot make a key.
+// error if the record should have one, but its fields cannot make a key, or if
+// one of those fields is ambiguous. Such a record is unindexable.
 func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
 	for name, v := range doc.All() {
@@ -76,6 +79,11 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 				values[i] = v
 				break
 			}
+		}
+	}
+	if x.nested {
+		if err := x.findNested(doc, values); err != nil {
+			return Entry{}, false, err
 		}
 	}
 	if !x.covers(values) {
@@ -91,7 +99,7 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 		return Entry{}, false, invalid("the indexed fields %q are too large: with the key, their size may be at most %d bytes",
 			slices.Concat(x.def.Partition, x.def.Sort), MaxEntryKeyBytes)
 	}
-	if x.def.Unique {
+	if x.def.Unique || x.nested {
 		values = nil
 	}
 	size := keySize
@@ -102,7 +110,11 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 	}
 	memory := append(append(make([]byte, 0, size), key...), recordKey...)
 	e := Entry{Key: slices.Clip(memory), SortAt: sortAt, RecordAt: len(key)}
-	if !x.def.Unique {
+	switch {
+	case x.def.Unique:
+	case x.nested:
+		e.Fields = project(doc, x.names)
+	default:
 		e.Fields = memory[keySize:]
 	}
 	for i, v := range values {
@@ -111,6 +123,20 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 		}
 	}
 	return e, true, nil
+}
+
+// findNested fills in the values that decide whether and where a record has an entry.
+func (x *Index) findNested(doc record.Doc, values []record.Value) (err error) {
+	for at, path := range x.names {
+		decides := slices.Contains(x.indexed, at) || slices.ContainsFunc(x.where, func(term whereTerm) bool { return term.at == at })
+		if !decides || !isNested(path) {
+			continue
+		}
+		if values[at], err = valueAt(doc, path); err != nil {
+			return within("indexed", err)
+		}
+	}
+	return nil
 }
 
 func (x *Index) covers(values []record.Value) bool {
@@ -130,9 +156,6 @@ func (x *Index) covers(values []record.Value) bool {
 func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, sortAt int, err error) {
 	for i, at := range x.indexed {
 		partition := i < len(x.def.Partition)
-		if !partition && x.def.Unique {
-			break
-		}
 		if dst, err = appendValue(dst, values[at], partition && x.def.CaseInsensitive); err != nil {
 			return nil, 0, within("indexed", inField(x.names[at], err))
 		}
@@ -146,7 +169,8 @@ func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, so
 // Value checks and encodes a document that has the partition fields and no
 // others. The keys of all matching entries begin with the result.
 func (x *Index) Value(match record.Doc) ([]byte, error) {
-	if err := checkOnly(x.def.Partition, match); err != nil {
+	match, err := flatten(match, x.def.Partition)
+	if err != nil {
 		return nil, within("match", err)
 	}
 	value, err := appendFields(make([]byte, 0, len(match)), x.def.Partition, match, x.def.CaseInsensitive)

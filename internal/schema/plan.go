@@ -78,10 +78,11 @@ func (x *Index) Plan(q *api.QueryRequest) (*Plan, error) {
 // edge returns the key just before, or just after, all entries with the given sort fields.
 func (p *Plan) edge(fields record.Doc, after bool) ([]byte, error) {
 	def := p.index.def
-	if def.Unique || len(def.Sort) == 0 {
+	if len(def.Sort) == 0 {
 		return nil, invalid("this index has no sort order: use a filter")
 	}
-	if err := checkOnly(def.Sort, fields); err != nil {
+	fields, err := flatten(fields, def.Sort)
+	if err != nil {
 		return nil, err
 	}
 	count := 0
@@ -120,7 +121,7 @@ func (p *Plan) Filtered() bool { return len(p.filter) > 0 }
 // Accepts reports whether a whole record passes the filter.
 func (p *Plan) Accepts(doc record.Doc) bool {
 	for i := range p.filter {
-		if v, _ := doc.Get(p.filter[i].field); !p.filter[i].holds(v) {
+		if !p.filter[i].holdsIn(doc) {
 			return false
 		}
 	}

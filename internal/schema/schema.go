@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,7 +58,7 @@ func CheckTable(t *api.CreateTable) error {
 }
 
 // CheckIndex checks an index's definition. It may leave the shards to the catalog.
-func CheckIndex(_ *api.Table, x *api.CreateIndex) error {
+func CheckIndex(table *api.Table, x *api.CreateIndex) error {
 	def := x.GetDefinition()
 	return first(
 		checkName("index", x.GetName().GetIndex()),
@@ -67,7 +68,28 @@ func CheckIndex(_ *api.Table, x *api.CreateIndex) error {
 		checkFieldList("include", def.GetInclude(), 0, maxIncludedFields),
 		checkWhere(def.GetWhere()),
 		checkShards(def.GetShards()),
+		checkMeaning(table, def),
 	)
+}
+
+// checkMeaning refuses the definitions that are well formed, but could not do what they say.
+func checkMeaning(table *api.Table, def *api.IndexDefinition) error {
+	if def.GetUnique() && len(def.Sort) > 0 {
+		return invalid("a unique index has one record for each value, and so no sort: to make more fields unique together, add them to partition")
+	}
+	required := slices.Concat(table.GetKey(), def.GetPartition(), def.GetSort())
+	for name, v := range record.Doc(def.GetWhere()).All() {
+		if v.Kind() == record.KindNull && slices.Contains(required, string(name)) {
+			return invalid("where: field %.64q must be null, but an entry needs its value, so the index would always be empty", string(name))
+		}
+		required = append(required, string(name))
+	}
+	for _, path := range slices.Concat(required[len(table.GetKey()):], def.GetInclude()) {
+		if strings.Contains(path, "."+record.BytesName) {
+			return invalid("field %.64q: a path cannot name %s, which is only how JSON spells bytes", path, record.BytesName)
+		}
+	}
+	return nil
 }
 
 func checkName(what, name string) error {

@@ -51,6 +51,9 @@ func TestBadDefinitionsAreNamed(t *testing.T) {
 		"twice":     {Partition: id, Sort: id},
 		"a list":    {Partition: id, Where: doc(`{"a":[1]}`)},
 		"malformed": {Partition: id, Where: []byte{0xff}},
+		"no sort":   {Partition: id, Sort: []string{"at"}, Unique: true},
+		"be empty":  {Partition: []string{"a"}, Where: doc(`{"a":null}`)},
+		"$bytes":    {Partition: []string{"a.$bytes"}},
 	} {
 		wantInvalid(t, CheckIndex(orders, &api.CreateIndex{Name: &api.IndexName{Index: "x"}, Definition: def}), mention)
 	}

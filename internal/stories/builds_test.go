@@ -250,16 +250,6 @@ func TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog(t *test
 	s.signUp("bob", "a@x").gets(api.Error_INDEX_NOT_READY)
 }
 
-func TestARecordThatCannotBeIndexedIsRefusedUnlessItIsOlderThanTheIndex(t *testing.T) {
-	s := begin(t)
-	s.put("ann", `"email":["a@x"]`).succeeds()
-	emails := s.ready(unique("email"))
-	s.put("bob", `"email":["b@x"]`).gets(api.Error_INVALID)
-	s.put("ann", `"email":["a@x"],"n":1`).succeeds()
-	s.signUp("ann", "a@x").succeeds()
-	emails.lookUp("a@x").shows("ann")
-}
-
 // entryOf returns the entry that an open order would have.
 func (x build) entryOf(id string, at int) schema.Entry {
 	order := doc(`"id":%q,"merchant":1,"open":true,"at":%d`, id, at)

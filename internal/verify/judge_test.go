@@ -105,3 +105,17 @@ func TestOnlyWhatSurvivesASecondLookIsDrift(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnindexableRecordIsDriftThatNoRepairMends(t *testing.T) {
+	reply, err := Step(t.Context(), unindexable{&script{}}, &api.VerifyRequest{Table: "t", Build: 1, Shard: baseShard, Repair: true})
+	if err != nil || len(reply.Drift) != 1 || reply.Drift[0].Kind != api.Drift_UNINDEXABLE || reply.Drift[0].Repaired || reply.Drift[0].Refusal != "a list" {
+		t.Errorf("got %v, %v", reply, err)
+	}
+}
+
+type unindexable struct{ *script }
+
+func (unindexable) Call(_ uint32, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+	records := []*wire.Expected{{Key: []byte("k"), Version: 1, Unindexable: "a list"}}
+	done(&wire.Reply{Result: &wire.Reply_Expect{Expect: &wire.ExpectReply{Records: records}}})
+}

@@ -92,17 +92,18 @@ func (s *step) checkRecords(ctx context.Context) error {
 		if record.Entry != nil {
 			entries = append(entries, record.Entry)
 		}
+		// No lag explains this, so it needs no second look.
+		if record.Unindexable != "" {
+			key := keys.Document(s.table.Key, record.Key)
+			s.reply.Drift = append(s.reply.Drift, &api.Drift{Kind: api.Drift_UNINDEXABLE, Key: key, Refusal: record.Unindexable})
+		}
 	}
 	return s.judge(ctx, s.Shard, entries, newReading(read), func(kind api.Drift_Kind) bool { return kind != api.Drift_EXTRA })
 }
 
 // report notes drift, after repairing it if that was asked for.
 func (s *step) report(ctx context.Context, source uint32, entry *wire.Digest, kind api.Drift_Kind) error {
-	def := s.index.Definition
-	fields := def.Partition
-	if !def.Unique {
-		fields = slices.Concat(fields, def.Sort)
-	}
+	fields := slices.Concat(s.index.Definition.Partition, s.index.Definition.Sort)
 	drift := &api.Drift{
 		Kind: kind, IndexShard: entry.Shard,
 		Key: keys.Document(s.table.Key, recordKey(entry)), Entry: keys.Document(fields, entry.Key[:entry.RecordAt]),

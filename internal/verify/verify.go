@@ -1,6 +1,6 @@
 // Package verify compares an index with its table while writes go on, and mends
 // what differs. It looks both ways: for entries that no record calls for, and for
-// records whose entry is missing or has the wrong fields.
+// records whose entry is missing, has the wrong fields, or cannot be made at all.
 //
 // An index may always lag, so a difference is only a suspicion. It is drift if
 // it survives this, in this order:

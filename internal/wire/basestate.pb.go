@@ -513,9 +513,11 @@ type Scan struct {
 	// The build's stream of changes starts after this LSN.
 	Start uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Every destination has the records below this key.
-	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Rows          uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
-	Done          bool   `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Rows   uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	Done   bool   `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// The first few that it has met. With any, the index shards are never told that the scan is done.
+	Unindexable   []*api.Unindexable `protobuf:"bytes,6,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *Scan) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *Scan) GetUnindexable() []*api.Unindexable {
+	if x != nil {
+		return x.Unindexable
+	}
+	return nil
 }
 
 // Epoch is a stretch of time whose results expire together.
@@ -809,13 +818,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\"8\n" +
 	"\x03Run\x121\n" +
-	"\aeffects\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\"r\n" +
+	"\aeffects\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\"\xb0\x01\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
-	"\x04done\x18\x05 \x01(\bR\x04done\"v\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
+	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"v\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
@@ -847,20 +857,21 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_basestate_proto_goTypes = []any{
-	(Commit_Op)(0),      // 0: ledgerline.wire.Commit.Op
-	(*BaseCommand)(nil), // 1: ledgerline.wire.BaseCommand
-	(*Commit)(nil),      // 2: ledgerline.wire.Commit
-	(*Stored)(nil),      // 3: ledgerline.wire.Stored
-	(*Width)(nil),       // 4: ledgerline.wire.Width
-	(*Result)(nil),      // 5: ledgerline.wire.Result
-	(*Run)(nil),         // 6: ledgerline.wire.Run
-	(*Scan)(nil),        // 7: ledgerline.wire.Scan
-	(*Epoch)(nil),       // 8: ledgerline.wire.Epoch
-	(*BaseState)(nil),   // 9: ledgerline.wire.BaseState
-	(*api.Table)(nil),   // 10: ledgerline.v1.Table
-	(*Attempt)(nil),     // 11: ledgerline.wire.Attempt
-	(*Effect)(nil),      // 12: ledgerline.wire.Effect
-	(*api.Error)(nil),   // 13: ledgerline.v1.Error
+	(Commit_Op)(0),          // 0: ledgerline.wire.Commit.Op
+	(*BaseCommand)(nil),     // 1: ledgerline.wire.BaseCommand
+	(*Commit)(nil),          // 2: ledgerline.wire.Commit
+	(*Stored)(nil),          // 3: ledgerline.wire.Stored
+	(*Width)(nil),           // 4: ledgerline.wire.Width
+	(*Result)(nil),          // 5: ledgerline.wire.Result
+	(*Run)(nil),             // 6: ledgerline.wire.Run
+	(*Scan)(nil),            // 7: ledgerline.wire.Scan
+	(*Epoch)(nil),           // 8: ledgerline.wire.Epoch
+	(*BaseState)(nil),       // 9: ledgerline.wire.BaseState
+	(*api.Table)(nil),       // 10: ledgerline.v1.Table
+	(*Attempt)(nil),         // 11: ledgerline.wire.Attempt
+	(*Effect)(nil),          // 12: ledgerline.wire.Effect
+	(*api.Error)(nil),       // 13: ledgerline.v1.Error
+	(*api.Unindexable)(nil), // 14: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -874,14 +885,15 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 8: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
 	13, // 9: ledgerline.wire.Result.refusal:type_name -> ledgerline.v1.Error
 	12, // 10: ledgerline.wire.Run.effects:type_name -> ledgerline.wire.Effect
-	11, // 11: ledgerline.wire.BaseState.floor:type_name -> ledgerline.wire.Attempt
-	7,  // 12: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	8,  // 13: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 11: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	11, // 12: ledgerline.wire.BaseState.floor:type_name -> ledgerline.wire.Attempt
+	7,  // 13: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	8,  // 14: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

@@ -211,10 +211,12 @@ func (x *BaseReport) GetResults() uint64 {
 }
 
 type ScanReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Rows          uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Done          bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Done  bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	// Why the build must fail. Only the first few.
+	Unindexable   []*api.Unindexable `protobuf:"bytes,4,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *ScanReport) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *ScanReport) GetUnindexable() []*api.Unindexable {
+	if x != nil {
+		return x.Unindexable
+	}
+	return nil
 }
 
 type IndexReport struct {
@@ -397,12 +406,13 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1b\n" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12\x18\n" +
-	"\aresults\x18\x05 \x01(\x04R\aresults\"J\n" +
+	"\aresults\x18\x05 \x01(\x04R\aresults\"\x88\x01\n" +
 	"\n" +
 	"ScanReport\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
-	"\x04done\x18\x03 \x01(\bR\x04done\"\x9b\x02\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\x12<\n" +
+	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\x9b\x02\n" +
 	"\vIndexReport\x12\x18\n" +
 	"\acovered\x18\x01 \x01(\bR\acovered\x128\n" +
 	"\n" +
@@ -430,24 +440,26 @@ func file_internal_wire_report_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_report_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_report_proto_goTypes = []any{
-	(*Report)(nil),        // 0: ledgerline.wire.Report
-	(*BaseReport)(nil),    // 1: ledgerline.wire.BaseReport
-	(*ScanReport)(nil),    // 2: ledgerline.wire.ScanReport
-	(*IndexReport)(nil),   // 3: ledgerline.wire.IndexReport
-	(*api.Duplicate)(nil), // 4: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),    // 5: ledgerline.v1.Spread
+	(*Report)(nil),          // 0: ledgerline.wire.Report
+	(*BaseReport)(nil),      // 1: ledgerline.wire.BaseReport
+	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
+	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
+	(*api.Unindexable)(nil), // 4: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 5: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 6: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1, // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
 	3, // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
 	2, // 2: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	4, // 3: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	5, // 4: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 3: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	5, // 4: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	6, // 5: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

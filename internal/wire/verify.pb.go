@@ -231,7 +231,9 @@ type Expected struct {
 	// 0 if the record is absent.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent if it should have none.
-	Entry         *Digest `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *Digest `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Why it has none, if it should have one.
+	Unindexable   string `protobuf:"bytes,4,opt,name=unindexable,proto3" json:"unindexable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *Expected) GetEntry() *Digest {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *Expected) GetUnindexable() string {
+	if x != nil {
+		return x.Unindexable
+	}
+	return ""
 }
 
 // Inspect asks an index shard which entries it has.
@@ -484,11 +493,12 @@ const file_internal_wire_verify_proto_rawDesc = "" +
 	"\vExpectReply\x12\x10\n" +
 	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.ledgerline.wire.ExpectedR\arecords\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"e\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\x87\x01\n" +
 	"\bExpected\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
-	"\x05entry\x18\x03 \x01(\v2\x17.ledgerline.wire.DigestR\x05entry\"[\n" +
+	"\x05entry\x18\x03 \x01(\v2\x17.ledgerline.wire.DigestR\x05entry\x12 \n" +
+	"\vunindexable\x18\x04 \x01(\tR\vunindexable\"[\n" +
 	"\aInspect\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +

@@ -98,6 +98,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([row.record["id"] for row in rows], [21, 23, 25, 27, 29])
         self.assertEqual(sorted(row.record["id"] for row in table.scan(page_size=7)), list(range(30)))
 
+    def test_a_failed_build_lists_its_records(self) -> None:
+        self.table.put({"id": 1, "profile": {"email": ["a@x"]}})
+        index = self.table.index("by_profile")
+        index.create(["profile.email"], shards=1)
+        with self.assertRaises(ledgerline.IndexNotReady) as raised:
+            index.wait_until_ready()
+        self.assertEqual([found["key"] for found in raised.exception.unindexable], [{"id": 1}])
+
     def test_a_write_whose_replies_are_lost_takes_effect_once(self) -> None:
         with losing_replies(2) as proxy:
             written = self.connect(proxy).table(self.name).put({"id": 1}, if_absent=True)

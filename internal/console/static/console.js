@@ -184,9 +184,17 @@ function indexName(x) {
     `${x.unique ? 'unique on' : 'by'} ${x.partition.join(', ')}`, x.sort.length && `, sorted by ${x.sort.join(', ')}`, where && `, where ${where}`));
 }
 
+// offenders lists the records that made a build fail.
+function offenders(x) {
+  return [
+    ...(x.unindexable ?? []).map(u => `${pairs(u.key)}: ${u.reason}`),
+    ...(x.duplicates ?? []).map(d => `${pairs(d.match)}: ${d.keys.map(key => pairs(key)).join('; ')}`),
+  ].map(line => el('small', { className: 'offender', title: line }, line));
+}
+
 function indexState(x) {
   const state = (tone, label, note, ...more) => el('div', {}, el('span', { className: `pill ${tone}` }, label), el('small', {}, note), more);
-  if (x.state === 'failed') return state('bad', 'failed', x.failure);
+  if (x.state === 'failed') return state('bad', 'failed', x.failure, ...offenders(x));
   if (x.state === 'building') {
     return state('blue', x.paused ? 'paused' : 'building', `${Math.floor(100 * x.progress)}% of ${short(x.rows_total)}`, el('progress', { value: x.progress }));
   }

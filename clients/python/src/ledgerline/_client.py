@@ -213,11 +213,14 @@ class Index:
         return self._client._call("GET", self._path)
 
     def wait_until_ready(self, timeout: float = float("inf")) -> None:
-        """Raises IndexNotReady if the build fails, or the time is up."""
+        """Raises IndexNotReady if the time is up, or with the records at fault if the build fails."""
         deadline = time.monotonic() + timeout
         while (status := self.status())["state"] != "ready":
             if status["state"] == "failed" or time.monotonic() >= deadline:
-                raise IndexNotReady(status.get("failure", "the index is still being built"))
+                error = IndexNotReady(status.get("failure", "the index is still being built"))
+                error.duplicates = status.get("duplicates", ())
+                error.unindexable = status.get("unindexable", ())
+                raise error
             time.sleep(0.2)
 
     def lookup(self, match: Fields) -> Row | None:

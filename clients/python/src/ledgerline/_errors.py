@@ -1,5 +1,6 @@
 """One exception for each of the API's error codes."""
 
+from collections.abc import Sequence
 from typing import Any, ClassVar
 
 
@@ -63,6 +64,10 @@ class IndexNotReady(Error):
     """The index is being built, or has failed."""
 
     code = "index_not_ready"
+    duplicates: Sequence[dict[str, Any]] = ()
+    """From wait_until_ready: the first few values that several records share, each a "match" and "keys"."""
+    unindexable: Sequence[dict[str, Any]] = ()
+    """From wait_until_ready: the first few records that cannot be indexed, each a "key" and a "reason"."""
 
 
 class Unavailable(Error):

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Each right includes those before it.
+// Each right up to ADMIN includes those before it.
 type Grant_Right int32
 
 const (
@@ -30,6 +30,9 @@ const (
 	Grant_WRITE Grant_Right = 2
 	// Creating and dropping the table and its indexes.
 	Grant_ADMIN Grant_Right = 3
+	// Scraping /metrics, and nothing else. It goes only with "*", and "*" with
+	// any other right includes it.
+	Grant_METRICS Grant_Right = 4
 )
 
 // Enum value maps for Grant_Right.
@@ -39,12 +42,14 @@ var (
 		1: "READ",
 		2: "WRITE",
 		3: "ADMIN",
+		4: "METRICS",
 	}
 	Grant_Right_value = map[string]int32{
-		"NONE":  0,
-		"READ":  1,
-		"WRITE": 2,
-		"ADMIN": 3,
+		"NONE":    0,
+		"READ":    1,
+		"WRITE":   2,
+		"ADMIN":   3,
+		"METRICS": 4,
 	}
 )
 
@@ -256,8 +261,11 @@ type Delta struct {
 	RemovedShards  []uint32               `protobuf:"varint,9,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
 	ApiKeys        []*APIKey              `protobuf:"bytes,10,rep,name=api_keys,json=apiKeys,proto3" json:"api_keys,omitempty"`
 	RemovedApiKeys []uint32               `protobuf:"varint,11,rep,packed,name=removed_api_keys,json=removedApiKeys,proto3" json:"removed_api_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless empty, the only tables that the caller may know of. Others are left
+	// out with their shards, whether they exist or not.
+	OnlyTables    []string `protobuf:"bytes,12,rep,name=only_tables,json=onlyTables,proto3" json:"only_tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -367,15 +375,24 @@ func (x *Delta) GetRemovedApiKeys() []uint32 {
 	return nil
 }
 
+func (x *Delta) GetOnlyTables() []string {
+	if x != nil {
+		return x.OnlyTables
+	}
+	return nil
+}
+
 // APIKey lets whoever knows its secret use some tables. It never changes, but
 // can be revoked.
 type APIKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The SHA-256 of the secret, which the cluster never stores.
-	Hash          []byte   `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Grants        []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The SHA-256 of the secret, which the cluster never stores. No reply to a client has it.
+	Hash   []byte   `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Grants []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// When it stops working, in seconds since 1970, or 0 for never.
+	Expires       int64 `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +453,13 @@ func (x *APIKey) GetGrants() []*Grant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *APIKey) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
 }
 
 type Grant struct {
@@ -1335,7 +1359,7 @@ var File_api_catalog_proto protoreflect.FileDescriptor
 
 const file_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/catalog.proto\x12\rledgerline.v1\"\xa7\x03\n" +
+	"\x11api/catalog.proto\x12\rledgerline.v1\"\xc8\x03\n" +
 	"\x05Delta\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
@@ -1348,20 +1372,24 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x0eremoved_shards\x18\t \x03(\rR\rremovedShards\x120\n" +
 	"\bapi_keys\x18\n" +
 	" \x03(\v2\x15.ledgerline.v1.APIKeyR\aapiKeys\x12(\n" +
-	"\x10removed_api_keys\x18\v \x03(\rR\x0eremovedApiKeys\"n\n" +
+	"\x10removed_api_keys\x18\v \x03(\rR\x0eremovedApiKeys\x12\x1f\n" +
+	"\vonly_tables\x18\f \x03(\tR\n" +
+	"onlyTables\"\x88\x01\n" +
 	"\x06APIKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12,\n" +
-	"\x06grants\x18\x04 \x03(\v2\x14.ledgerline.v1.GrantR\x06grants\"\x82\x01\n" +
+	"\x06grants\x18\x04 \x03(\v2\x14.ledgerline.v1.GrantR\x06grants\x12\x18\n" +
+	"\aexpires\x18\x05 \x01(\x03R\aexpires\"\x8f\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x120\n" +
-	"\x05right\x18\x02 \x01(\x0e2\x1a.ledgerline.v1.Grant.RightR\x05right\"1\n" +
+	"\x05right\x18\x02 \x01(\x0e2\x1a.ledgerline.v1.Grant.RightR\x05right\">\n" +
 	"\x05Right\x12\b\n" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x03\"\x97\x02\n" +
+	"\x05ADMIN\x10\x03\x12\v\n" +
+	"\aMETRICS\x10\x04\"\x97\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -175,7 +175,7 @@ func tableNamed(view *topology.View, name string) (*api.Table, error) {
 	if table := view.TableNamed(name); table != nil {
 		return table, nil
 	}
-	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table %q", name)
+	return nil, view.NoTable(name)
 }
 
 // readyIndex returns an index that answers queries, and its compiled definition.

@@ -3,13 +3,15 @@
 // A caller shows a certificate, which gives every right, or the secret of an API
 // key, which gives that key's grants. Keys are looked up in the node's own copy
 // of the catalog on every call: that needs no catalog to be up, and a revoked
-// key stops working on a node as soon as the node hears of it.
+// key stops working on a node as soon as the node hears of it. A key expires by
+// the clock of the node that is asked.
 package access
 
 import (
 	"crypto/rand"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -56,6 +58,10 @@ func (c Caller) Rights(view *topology.View) (Rights, *api.Error) {
 	if key == nil {
 		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key is unknown, or has been revoked")
 	}
+	// A key that never expires costs its calls no look at the clock.
+	if key.Expires != 0 && Expired(key, time.Now()) {
+		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key expired at %s", FormatExpiry(key))
+	}
 	return key.Grants, nil
 }
 
@@ -73,6 +79,9 @@ func (c Caller) CheckDirect(view *topology.View, req *api.DirectRequest) *api.Er
 		needed = api.Grant_WRITE
 	}
 	switch table := view.Table(view.Shard(req.Shard).GetTable()); {
+	case table != nil && !rights.Allow(table.Name, api.Grant_READ):
+		// The caller named only a shard, and may not learn whose it is.
+		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on the table of shard %d", req.Shard)
 	case table != nil:
 		return rights.Check(table.Name, needed)
 	// The host would say one of these too, unless it learned of the shard just now.
@@ -83,10 +92,18 @@ func (c Caller) CheckDirect(view *topology.View, req *api.DirectRequest) *api.Er
 	}
 }
 
-// Allow reports whether the rights include one on a table.
+// Allow reports whether the rights include one on a table. NONE is what a caller needs
+// to use the API at all, which is a right on any table.
 func (r Rights) Allow(table string, right api.Grant_Right) bool {
-	return right == api.Grant_NONE || slices.ContainsFunc(r, func(g *api.Grant) bool {
-		return g.Right >= right && (g.Table == table || g.Table == AllTables)
+	return slices.ContainsFunc(r, func(g *api.Grant) bool {
+		switch {
+		case right == api.Grant_METRICS:
+			// Metrics are labelled with the names of all tables.
+			return g.Table == AllTables
+		case g.Right == api.Grant_METRICS:
+			return false
+		}
+		return right == api.Grant_NONE || g.Right >= right && (g.Table == table || g.Table == AllTables)
 	})
 }
 
@@ -95,26 +112,10 @@ func (r Rights) Check(table string, right api.Grant_Right) *api.Error {
 	if r.Allow(table, right) {
 		return nil
 	}
+	if right == api.Grant_NONE {
+		return api.Errorf(api.Error_FORBIDDEN, "this API key is for /metrics alone")
+	}
 	return api.Errorf(api.Error_FORBIDDEN, "this needs an API key with the grant %s", FormatGrant(&api.Grant{Table: table, Right: right}))
-}
-
-// Redact returns a delta without what the caller may not see: API keys, and the
-// values from records that the indexes of other tables hold. Any caller may know
-// which nodes, tables and shards there are, for it routes by them.
-func (r Rights) Redact(delta *api.Delta) *api.Delta {
-	if r.Allow(AllTables, api.Grant_ADMIN) {
-		return delta
-	}
-	delta = delta.CloneVT()
-	delta.ApiKeys, delta.RemovedApiKeys = nil, nil
-	for _, table := range delta.Tables {
-		if !r.Allow(table.Name, api.Grant_READ) {
-			for _, index := range table.Indexes {
-				index.Frozen, index.Duplicates, index.Unindexable, index.Failure = nil, nil, nil, ""
-			}
-		}
-	}
-	return delta
 }
 
 // Altered returns the table on which a change needs the admin right.

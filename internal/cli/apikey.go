@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,20 +18,30 @@ func apiKeyCommand() *cobra.Command {
 }
 
 func createAPIKeyCommand() *cobra.Command {
-	return withRemote(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "create NAME TABLE:RIGHT...",
 		Short: "Create an API key, and print its secret",
-		Long: `The rights are read, write and admin, and each includes those before it. The
-table * stands for every table and for the cluster itself: *:read shows status,
-metrics and the console, and *:admin manages nodes and API keys.
+		Long: `The rights are read, write and admin, and each includes those before it. A key
+learns nothing of the tables that it has no right on. The table * stands for
+every table and for the cluster itself: *:read also shows status and the console,
+and *:admin manages nodes and API keys. *:metrics scrapes /metrics, and nothing else.
 
 The cluster keeps only a hash, so the secret is shown this once. Nodes ask for
 keys only if they run with --certs.`,
-		Example: "  ledgerline api-key create shop orders:write accounts:write\n  ledgerline api-key create prometheus '*:read'",
+		Example: "  ledgerline api-key create shop orders:write accounts:write --expires 90d\n  ledgerline api-key create prometheus '*:metrics'",
 		Args:    argsFrom(2, anyNumber),
-	}, func(ctx context.Context, r *remote, args []string) error {
+	}
+	expires := cmd.Flags().String("expires", "", "when the key stops working: after a time such as 12h or 90d, or at a date such as 2030-01-31 (default: never)")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		secret := access.NewSecret()
 		key := &api.APIKey{Name: args[0], Hash: access.Hash(secret)}
+		if *expires != "" {
+			at, err := parseExpiry(*expires, time.Now())
+			if err != nil {
+				return fmt.Errorf("--expires: %w", err)
+			}
+			key.Expires = at.Unix()
+		}
 		for _, text := range args[1:] {
 			grant, err := access.ParseGrant(text)
 			if err != nil {
@@ -39,8 +52,33 @@ keys only if they run with --certs.`,
 		if _, err := r.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}); err != nil {
 			return err
 		}
-		return r.show(map[string]string{"name": key.Name, "secret": secret}, func() { r.say("%s", secret) })
+		if !r.secure {
+			fmt.Fprintln(r.notes, "Warning: this key protects nothing. The cluster has no TLS, so whoever reaches a node has every right.\n"+
+				"Nodes ask for keys once they run with --certs; see `ledgerline certs`.")
+		}
+		return r.show(map[string]string{"name": key.Name, "secret": secret, "expires": access.FormatExpiry(key)}, func() { r.say("%s", secret) })
 	})
+}
+
+// parseExpiry reads a time from now, or an instant. A date alone is its first second in UTC.
+func parseExpiry(text string, now time.Time) (time.Time, error) {
+	var at time.Time
+	if span, err := time.ParseDuration(text); err == nil {
+		at = now.Add(span)
+	}
+	if number, inDays := strings.CutSuffix(text, "d"); inDays {
+		days, _ := strconv.ParseUint(number, 10, 16) // What is no number gives now, which is refused.
+		at = now.AddDate(0, 0, int(days))
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if instant, err := time.Parse(layout, text); err == nil {
+			at = instant
+		}
+	}
+	if !at.After(now) {
+		return at, fmt.Errorf("%q is neither a time such as 12h or 90d, nor a date in the future such as 2030-01-31", text)
+	}
+	return at, nil
 }
 
 func listAPIKeysCommand() *cobra.Command {
@@ -50,14 +88,18 @@ func listAPIKeysCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, r *remote, _ []string) error {
 		var keys []map[string]any
-		rows := [][]any{{"NAME", "GRANTS"}}
+		rows := [][]any{{"NAME", "GRANTS", "EXPIRES"}}
 		for _, key := range r.view(ctx).APIKeys() {
 			var grants []string
 			for _, g := range key.Grants {
 				grants = append(grants, access.FormatGrant(g))
 			}
-			keys = append(keys, map[string]any{"name": key.Name, "grants": grants})
-			rows = append(rows, []any{key.Name, list(grants)})
+			expires, expired := access.FormatExpiry(key), access.Expired(key, time.Now())
+			keys = append(keys, map[string]any{"name": key.Name, "grants": grants, "expires": expires, "expired": expired})
+			if expired {
+				expires += " (expired)"
+			}
+			rows = append(rows, []any{key.Name, list(grants), expires})
 		}
 		return r.show(map[string]any{"api_keys": keys}, func() { r.grid(rows) })
 	})

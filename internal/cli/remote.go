@@ -32,6 +32,8 @@ type remote struct {
 	in io.Reader
 	// notes takes what is for people even when the output is for a script.
 	notes io.Writer
+	// secure says that the cluster has TLS, and so asks for credentials.
+	secure bool
 }
 
 // withRemote gives a command the flags that reach a cluster, and runs it connected.
@@ -55,7 +57,7 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), &remote{c, printer{cmd.OutOrStdout(), *asJSON}, cmd.InOrStdin(), cmd.ErrOrStderr()}, args)
+		return run(cmd.Context(), &remote{c, printer{cmd.OutOrStdout(), *asJSON}, cmd.InOrStdin(), cmd.ErrOrStderr(), config.TLS != nil}, args)
 	}
 	return cmd
 }
@@ -67,10 +69,11 @@ func (r *remote) view(ctx context.Context) *topology.View {
 }
 
 func (r *remote) tableNamed(ctx context.Context, name string) (*api.Table, error) {
-	if table := r.view(ctx).TableNamed(name); table != nil {
+	view := r.view(ctx)
+	if table := view.TableNamed(name); table != nil {
 		return table, nil
 	}
-	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table %q; `ledgerline table list` shows those that there are", name)
+	return nil, fmt.Errorf("%w; `ledgerline table list` shows those that there are", view.NoTable(name))
 }
 
 // alter changes the catalog, and says so.

@@ -92,7 +92,7 @@ func (s server) table(ctx context.Context, t target) (*api.Table, error) {
 	if err != nil {
 		return nil, err // an old copy cannot show that there is none
 	}
-	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", t.table)
+	return nil, view.NoTable(t.table)
 }
 
 // view returns the catalog as it is now, so that a change made through one

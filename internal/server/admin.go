@@ -43,7 +43,7 @@ func (a admin) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Delta
 	} else if view.Version > req.Since {
 		delta = view.Whole()
 	}
-	return rights.Redact(delta), nil
+	return rights.Redact(view, delta), nil
 }
 
 func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {

@@ -34,9 +34,9 @@ func (s *Server) newHTTPServer() *http.Server {
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
 	mux.Handle("/debug/pprof/trace", s.guard(api.Grant_ADMIN, pprof.Trace))
-	mux.Handle("/", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
-		s.backend.Load().Pages.ServeHTTP(w, r)
-	}))
+	pages := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().Pages.ServeHTTP(w, r) }
+	mux.Handle("/metrics", s.guard(api.Grant_METRICS, pages))
+	mux.Handle("/", s.guard(api.Grant_READ, pages))
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
 		Handler:           s.holdAtStart(httpapi.Guard(mux, ownName)),

@@ -17,6 +17,9 @@ import (
 type View struct {
 	Cluster uint64
 	Version uint64
+	// OnlyTables, unless empty, names the tables that a client's API key has a
+	// right on. Its copy says nothing of any other.
+	OnlyTables []string
 
 	nodes  map[uint32]*api.Node
 	tables map[uint32]*api.Table
@@ -40,6 +43,9 @@ func (v *View) Apply(d *api.Delta) *View {
 	next := &View{
 		Cluster: d.Cluster,
 		Version: d.Version,
+
+		OnlyTables: d.OnlyTables,
+
 		nodes:   merge(from.nodes, d.Nodes, d.RemovedNodes),
 		tables:  merge(from.tables, d.Tables, d.RemovedTables),
 		shards:  merge(from.shards, d.Shards, d.RemovedShards),
@@ -61,7 +67,7 @@ func (v *View) Apply(d *api.Delta) *View {
 // Whole returns the delta that makes v from nothing.
 func (v *View) Whole() *api.Delta {
 	return &api.Delta{
-		Cluster: v.Cluster, Version: v.Version,
+		Cluster: v.Cluster, Version: v.Version, OnlyTables: v.OnlyTables,
 		Nodes: v.Nodes(), Tables: v.Tables(), Shards: v.Shards(), ApiKeys: v.APIKeys(),
 	}
 }
@@ -74,6 +80,14 @@ func (v *View) Table(id uint32) *api.Table { return v.tables[id] }
 
 // TableNamed returns the table that has a name now, or nil.
 func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
+
+// NoTable says why TableNamed found nothing.
+func (v *View) NoTable(name string) *api.Error {
+	if len(v.OnlyTables) > 0 && !slices.Contains(v.OnlyTables, name) {
+		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on a table named %.128q", name)
+	}
+	return api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", name)
+}
 
 // Shard returns a shard, or nil.
 func (v *View) Shard(id uint32) *api.Shard { return v.shards[id] }

@@ -149,6 +149,8 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 	keyed := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.keys["orders:admin"])
 	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Direct(keyed)
 	must(t, err)
+	whole, err = connect(t, s.Cluster).Catalog(ctx)
+	must(t, err)
 	accounts := whole.Tables[1].Ranges[0].Shard
 	must(t, stream.Send(&api.DirectRequests{Requests: []*api.DirectRequest{{Shard: accounts, Scan: &api.ScanRequest{Table: "orders"}}}}))
 	in, err := stream.Recv()

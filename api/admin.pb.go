@@ -303,7 +303,8 @@ type AlterRequest_CreateTable struct {
 }
 
 type AlterRequest_DropTable struct {
-	// Returns once the table refuses requests.
+	// Returns once every shard of the table has logged that it refuses requests.
+	// Until then the name is taken, and the answer is OUTCOME_UNKNOWN.
 	DropTable string `protobuf:"bytes,2,opt,name=drop_table,json=dropTable,proto3,oneof"`
 }
 
@@ -313,7 +314,7 @@ type AlterRequest_CreateIndex struct {
 }
 
 type AlterRequest_DropIndex struct {
-	// Also cancels a build.
+	// Waits as drop_table does. Also cancels a build.
 	DropIndex *IndexName `protobuf:"bytes,4,opt,name=drop_index,json=dropIndex,proto3,oneof"`
 }
 
@@ -338,11 +339,12 @@ type AlterRequest_UndrainNode struct {
 }
 
 type AlterRequest_CreateApiKey struct {
-	// These return once every node that is up knows. The catalog sets the id.
+	// Gives the nodes a few seconds to hear of it. The catalog sets the id.
 	CreateApiKey *APIKey `protobuf:"bytes,11,opt,name=create_api_key,json=createApiKey,proto3,oneof"`
 }
 
 type AlterRequest_RevokeApiKey struct {
+	// Returns once every node refuses the key. Until then the answer is OUTCOME_UNKNOWN.
 	RevokeApiKey string `protobuf:"bytes,12,opt,name=revoke_api_key,json=revokeApiKey,proto3,oneof"`
 }
 

@@ -24,9 +24,16 @@ func Errorf(code Error_Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
-// AlterUnknown is the error for a change to the catalog that got no answer.
+// AlterUnknown is the error for a change to the catalog that got no answer, or
+// that the catalog has logged and not yet finished.
 func AlterUnknown(cause *Error) *Error {
-	return Errorf(Error_OUTCOME_UNKNOWN, "the change may or may not take effect, and is safe to send again: %s", cause.Message)
+	state := "may or may not take effect"
+	if cause.Logged {
+		state = "has begun but is not finished"
+	}
+	doubt := Errorf(Error_OUTCOME_UNKNOWN, "the change %s, and is safe to send again: %s", state, cause.Message)
+	doubt.RetryAfterMs = cause.RetryAfterMs
+	return doubt
 }
 
 // Name returns the code as the HTTP API spells it, such as "not_found".

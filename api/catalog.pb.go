@@ -145,7 +145,7 @@ const (
 	Index_FAILED Index_State = 3
 	// Its shards are being told to refuse queries. Base shards still keep it.
 	Index_RETIRING Index_State = 4
-	// Base shards log its removal, then its shards go, then it does.
+	// Base shards log its removal. It goes once they have, and its own shards refuse queries.
 	Index_DROPPING Index_State = 5
 )
 
@@ -679,7 +679,7 @@ type Table struct {
 	Key     []string               `protobuf:"bytes,3,rep,name=key,proto3" json:"key,omitempty"`
 	Ranges  []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	Indexes []*Index               `protobuf:"bytes,5,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	// A dropping table has given up its name, and its shards refuse requests.
+	// Its shards are being told to refuse requests. It keeps its name until all have logged that.
 	Dropping      bool   `protobuf:"varint,6,opt,name=dropping,proto3" json:"dropping,omitempty"`
 	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -310,6 +310,8 @@ components:
         key: *fields
         shards: *shards
         indexes: {type: array, items: *name}
+        dropping: {type: boolean, description: A drop has begun and waits for some shards.}
+        unconfirmed: {type: boolean, description: "The catalog did not answer, so this is from the node's own copy."}
     Tables:
       type: object
       required: [tables]
@@ -322,7 +324,7 @@ components:
         <<: *definition
         name: *name
         table: *name
-        state: {enum: [building, ready, failed]}
+        state: {enum: [building, ready, failed, dropping]}
         progress: {type: number, minimum: 0, maximum: 1}
         lag_ms: {$ref: "#/components/schemas/Lag"}
         paused: {type: boolean}

@@ -46,9 +46,9 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 				// Under its request id it takes effect once, so another node may be asked.
 				switch failure, answered := fromStatus(err); {
 				case !answered:
-					doubt = api.AlterUnknown(failure)
+					doubt = moreTelling(api.AlterUnknown(failure), doubt)
 				case failure.Code == api.Error_OUTCOME_UNKNOWN:
-					doubt, err = failure, ErrUnavailable
+					doubt, err = moreTelling(failure, doubt), ErrUnavailable
 				}
 				return err
 			}
@@ -67,6 +67,15 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 		return nil, withCause(ctx, doubt)
 	}
 	return nil, err
+}
+
+// moreTelling keeps the catalog's own word on what a change waits for, which comes
+// with a retry hint, when a later try has merely run out of time.
+func moreTelling(latest, earlier *api.Error) *api.Error {
+	if latest.RetryAfterMs == 0 && earlier.GetRetryAfterMs() > 0 {
+		return earlier
+	}
+	return latest
 }
 
 // IndexStatus returns an index with its progress, lag and spread values.

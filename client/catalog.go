@@ -164,18 +164,23 @@ func (c *Client) resolve(ctx context.Context, deadline time.Time, find func(*top
 		return nil
 	}
 	refusal, _ := fromStatus(err)
-	if stale != nil && refusal.Code == api.Error_NOT_FOUND {
-		cause, _ := fromStatus(stale)
-		return api.Errorf(cause.Code, "%s, as far as is known without the catalog: %s", refusal.Message, cause.Message)
+	if stale == nil {
+		return refusal
 	}
-	return refusal
+	cause, _ := fromStatus(stale)
+	code := refusal.Code
+	if code == api.Error_NOT_FOUND {
+		code = cause.Code
+	}
+	return api.Errorf(code, "%s, as far as is known without the catalog: %s", refusal.Message, cause.Message)
 }
 
 func tableNamed(view *topology.View, name string) (*api.Table, error) {
-	if table := view.TableNamed(name); table != nil {
-		return table, nil
+	table, refusal := view.ServingTable(name)
+	if refusal != nil {
+		return nil, refusal
 	}
-	return nil, view.NoTable(name)
+	return table, nil
 }
 
 // readyIndex returns an index that answers queries, and its compiled definition.
@@ -184,9 +189,9 @@ func (c *Client) readyIndex(view *topology.View, tableName, name string) (*api.I
 	if err != nil {
 		return nil, nil, err
 	}
-	switch index := topology.IndexNamed(table, name); {
-	case index == nil:
-		return nil, nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", tableName, name)
+	switch index, refusal := topology.ServingIndex(table, name); {
+	case refusal != nil:
+		return nil, nil, refusal
 	case index.State == api.Index_FAILED:
 		return nil, nil, buildFailed(index)
 	case index.State != api.Index_READY:

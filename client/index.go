@@ -62,7 +62,7 @@ func (x Index) Create(ctx context.Context, spec IndexSpec) error {
 	return err
 }
 
-// Drop deletes the index, or cancels its build.
+// Drop deletes the index, or cancels its build. It waits for shards as [Table.Drop] does.
 func (x Index) Drop(ctx context.Context) error {
 	_, err := x.table.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: x.fullName()}})
 	return err

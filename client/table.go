@@ -39,7 +39,9 @@ func (t Table) Create(ctx context.Context, spec TableSpec) error {
 	return err
 }
 
-// Drop deletes the table with its records and indexes.
+// Drop deletes the table with its records and indexes, and returns once none of its
+// shards can serve again. If one cannot be reached in time, it fails with
+// [ErrOutcomeUnknown] and names the shard. The drop then ends unaided.
 func (t Table) Drop(ctx context.Context) error {
 	_, err := t.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.name}})
 	return err

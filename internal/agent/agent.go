@@ -120,7 +120,7 @@ func (a *agent) beat() {
 	a.sequence++
 	view := a.env.View()
 	beat := &wire.Heartbeat{
-		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version,
+		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
 		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
 	}
 	if a.inStep {

@@ -161,6 +161,11 @@ func (l *leader) notFound() *api.Error {
 
 // readMany may answer only the first keys. The caller then asks for the rest.
 func (l *leader) readMany(req *shard.Request, read *wire.Read) {
+	// A follower answers lookups on this shard's word alone, and may never hear that its index was dropped.
+	if read.Build != 0 && l.build(read.Build) == nil {
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
+		return
+	}
 	reply, size := &wire.ReadReply{Lsn: l.state.Lsn}, 0
 	for _, key := range read.Keys {
 		stored := l.read(key)

@@ -18,8 +18,9 @@ const (
 	minDefaultIndexShards = 8
 	maxDefaultShards      = 1024
 	maxIndexesPerTable    = 32
-	// dropPatience is how long a drop waits for shards that may be down.
-	dropPatience = 5 * time.Second
+	// explainAfter is how long a caller waits before it is told what for. The
+	// change is no nearer its end for that, and the caller may ask again.
+	explainAfter = 5 * time.Second
 )
 
 // alter decides a change once for each request id, logs the outcome whatever
@@ -29,12 +30,21 @@ func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
 		l.confirm(r, func() { l.declareSpread(r, spread) })
 		return
 	}
-	r.Late = func() *api.Error {
-		return api.Errorf(api.Error_UNAVAILABLE, "too few nodes are up to place new shards; see `ledgerline status`")
+	earlier := func() *wire.AlterOutcome {
+		return cmp.Or(l.machine.outcomes[req.GetRequestId()], l.unapplied[req.GetRequestId()])
 	}
-	l.await(r, func() bool { return req.GetCreateTable() == nil || l.canPlace() }, func() {
+	obstacle := func() *api.Error {
+		if earlier() != nil {
+			return nil
+		}
+		if req.GetCreateTable() != nil && !l.canPlace() {
+			return notYet("too few nodes are up to place new shards; see `ledgerline status`")
+		}
+		return l.nameInUse(req)
+	}
+	l.awaitOrExplain(r, obstacle, func() {
 		e := l.edit()
-		outcome := cmp.Or(l.machine.outcomes[req.GetRequestId()], l.unapplied[req.GetRequestId()])
+		outcome := earlier()
 		if outcome == nil {
 			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId()}
 			err := l.decide(e, req, outcome)
@@ -43,9 +53,29 @@ func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
 				e.outcomes = append(e.outcomes, outcome)
 			}
 		}
-		r.Proposed, r.Late = true, nil
+		r.Proposed = true
 		l.commit(e, func() { l.conclude(r, req, outcome) })
 	})
+}
+
+// awaitOrExplain calls then once there is no obstacle. If one lasts, the caller
+// is told of it, soon enough that the answer arrives before it gives up.
+func (l *leader) awaitOrExplain(r *shard.Request, obstacle func() *api.Error, then func()) {
+	explainAt := l.term.Now() + min(explainAfter, (r.Deadline-l.term.Now())/2)
+	l.await(r, func() bool { return l.term.Now() >= explainAt || obstacle() == nil }, func() {
+		if err := obstacle(); err != nil {
+			r.Fail(err)
+		} else {
+			then()
+		}
+	})
+}
+
+// notYet is the answer to a change that has to wait. It is worth asking again.
+func notYet(format string, args ...any) *api.Error {
+	err := api.Errorf(api.Error_UNAVAILABLE, format, args...)
+	err.RetryAfterMs = 1000
+	return err
 }
 
 // decide makes a change and notes its subject, or leaves the edit as it is.
@@ -75,27 +105,40 @@ func (l *leader) decide(e *edit, req *api.AlterRequest, subject *wire.AlterOutco
 	return api.Errorf(api.Error_INVALID, "the request names no change")
 }
 
+// conclude answers a change that has been logged, once it has taken effect.
 func (l *leader) conclude(r *shard.Request, req *api.AlterRequest, outcome *wire.AlterOutcome) {
-	if outcome.Code != 0 {
-		r.Fail(&api.Error{Code: api.Error_Code(outcome.Code), Message: outcome.Message})
-		return
+	reply := func() {
+		if outcome.Code != 0 {
+			r.Fail(&api.Error{Code: api.Error_Code(outcome.Code), Message: outcome.Message})
+		} else {
+			answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}})
+		}
 	}
 	start, version := l.term.Now(), l.machine.view.Version
-	l.await(r, func() bool {
-		t := l.machine.view.Table(outcome.Table)
-		switch req.Change.(type) {
-		case *api.AlterRequest_CreateTable:
-			return t == nil || l.logged(t, 1)
-		case *api.AlterRequest_DropIndex:
-			x := topology.Build(t, outcome.Build)
-			return x == nil || x.State == api.Index_DROPPING && l.logged(t, t.Version) || l.term.Now()-start >= dropPatience
-		case *api.AlterRequest_CreateApiKey, *api.AlterRequest_RevokeApiKey:
-			return l.roll.allHave(version) || l.term.Now()-start >= dropPatience
-		}
-		return t == nil // A drop waits for the table to go. The others name no table.
-	}, func() {
-		answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}})
-	})
+	switch req.Change.(type) {
+	case *api.AlterRequest_CreateTable:
+		l.await(r, func() bool {
+			t := l.machine.view.Table(outcome.Table)
+			return t == nil || l.serves(t)
+		}, reply)
+	case *api.AlterRequest_DropTable, *api.AlterRequest_DropIndex:
+		l.awaitOrExplain(r, func() *api.Error { return l.unfinishedDrop(outcome) }, reply)
+	case *api.AlterRequest_CreateApiKey:
+		// A node that lags only refuses the new key for a while, and the caller must get to show its secret.
+		l.await(r, func() bool { return outcome.Code != 0 || l.roll.allHave(version) || l.term.Now()-start >= explainAfter }, reply)
+	case *api.AlterRequest_RevokeApiKey:
+		// "There is no such key" waits too, for it may follow a revocation that is unfinished.
+		l.awaitOrExplain(r, func() *api.Error { return l.unfinishedRevocation(req.GetRevokeApiKey(), version) }, reply)
+	default:
+		reply()
+	}
+}
+
+// underWay is the answer to a change that is logged, and will take effect unaided.
+func underWay(format string, args ...any) *api.Error {
+	err := notYet(format, args...)
+	err.Logged = true
+	return err
 }
 
 func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOutcome) *api.Error {
@@ -123,8 +166,11 @@ func (l *leader) dropTable(e *edit, name string, subject *wire.AlterOutcome) *ap
 	if err != nil {
 		return err
 	}
-	e.table(t.Id).Dropping, subject.Table = true, t.Id
-	l.term.Log().Info("dropping table", "table", t.Name)
+	subject.Table = t.Id
+	if !t.Dropping {
+		e.table(t.Id).Dropping = true
+		l.term.Log().Info("dropping table", "table", t.Name)
+	}
 	return nil
 }
 
@@ -167,18 +213,20 @@ func (l *leader) dropIndex(e *edit, name *api.IndexName, subject *wire.AlterOutc
 	if err != nil {
 		return err
 	}
-	state := api.Index_DROPPING
-	if active(x) {
-		state = api.Index_RETIRING
+	switch {
+	case t.Dropping || topology.Dropping(x): // This request ends with the drop that is under way.
+	case active(x):
+		l.setState(e, t, x, api.Index_RETIRING)
+	default:
+		l.setState(e, t, x, api.Index_DROPPING)
 	}
-	l.setState(e, t, x, state)
 	subject.Table, subject.Build = t.Id, x.Build
 	return nil
 }
 
 func (l *leader) pause(e *edit, name *api.IndexName, paused bool) *api.Error {
 	t, x, err := findIndex(l.ahead, name)
-	if err == nil && x.Paused != paused && (x.State == api.Index_SAMPLING || x.State == api.Index_BUILDING) {
+	if err == nil && !t.Dropping && x.Paused != paused && (x.State == api.Index_SAMPLING || x.State == api.Index_BUILDING) {
 		e.index(t.Id, x.Build).Paused = paused
 	}
 	return err

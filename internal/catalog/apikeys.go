@@ -39,6 +39,24 @@ func (l *leader) revokeAPIKey(e *edit, name string) *api.Error {
 	return nil
 }
 
+// unfinishedRevocation returns nil once no node can accept a key that a version
+// of the catalog lacks, even after a restart. A node that is silent may only be
+// cut off, so it counts, unless it has been drained and so is no longer in use.
+func (l *leader) unfinishedRevocation(name string, version uint64) *api.Error {
+	var unaware []string
+	held := holdings(l.machine.view)
+	for _, n := range l.machine.view.Nodes() {
+		removed := n.State == api.Node_DRAINING && held[n.Id] == 0 && l.roll.called() && !l.roll.heard.up(n.Id)
+		if current(n) && !removed && l.roll.contact(n.Id).saved < version {
+			unaware = append(unaware, n.Name)
+		}
+	}
+	if len(unaware) == 0 {
+		return nil
+	}
+	return underWay("the catalog has no API key %q any more, but %s may accept it until the news gets there; all other nodes refuse it", name, listOf("node", unaware))
+}
+
 func apiKeyNamed(view *topology.View, name string) *api.APIKey {
 	for _, key := range view.APIKeys() {
 		if key.Name == name {

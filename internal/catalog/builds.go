@@ -1,10 +1,8 @@
 package catalog
 
 import (
-	"slices"
-	"time"
-
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -16,30 +14,17 @@ import (
 //
 // Index shards go last, after every base shard has logged that it no longer
 // keeps the build. Until then a write may still need to place a claim there.
-
-const (
-	// retirePatience is how long a dropped index waits for its shards to refuse queries.
-	retirePatience = 2 * time.Second
-)
+// The steps from RETIRING on are in drops.go.
 
 // tendTable takes a table and its builds one step further, where they can go.
 func (l *leader) tendTable(t *api.Table) {
-	if !t.Dropping {
-		for _, x := range t.Indexes {
-			// One command for each build, so that placement sees the last one's shards.
-			l.change(func(e *edit) { l.tendBuild(e, l.ahead.Table(t.Id), x) })
-		}
+	if t.Dropping {
+		l.change(func(e *edit) { l.tendDroppedTable(e, t) })
 		return
 	}
-	if l.timers.elapsed("table", uint64(t.Id)) >= dropPatience || l.logged(t, t.Version) {
-		l.change(func(e *edit) {
-			e.tables[t.Id] = nil
-			e.removeShards(t.Ranges)
-			for _, x := range t.Indexes {
-				e.removeShards(x.Ranges)
-				delete(l.samples, x.Build)
-			}
-		})
+	for _, x := range t.Indexes {
+		// One command for each build, so that placement sees the last one's shards.
+		l.change(func(e *edit) { l.tendBuild(e, l.ahead.Table(t.Id), x) })
 	}
 }
 
@@ -53,22 +38,13 @@ func (l *leader) tendBuild(e *edit, t *api.Table, x *api.Index) {
 		}
 	case api.Index_BUILDING, api.Index_READY:
 		l.tendKept(e, t, x)
-	case api.Index_RETIRING:
-		if l.timers.elapsed("build", uint64(x.Build)) >= retirePatience || l.retired(x) {
-			l.setState(e, t, x, api.Index_DROPPING)
-		}
 	case api.Index_FAILED:
-		if len(x.Ranges) > 0 && l.logged(t, t.Version) {
+		if len(x.Ranges) > 0 && len(l.roll.heard.behind(l.ahead, t)) == 0 {
 			e.removeShards(x.Ranges)
 			e.index(t.Id, x.Build).Ranges = nil
 		}
-	case api.Index_DROPPING:
-		awaited := slices.ContainsFunc(t.Indexes, func(next *api.Index) bool { return l.waitsFor(next, x) })
-		if !awaited && l.logged(t, t.Version) {
-			e.removeShards(x.Ranges)
-			next := e.table(t.Id)
-			next.Indexes = slices.DeleteFunc(next.Indexes, func(other *api.Index) bool { return other.Build == x.Build })
-		}
+	case api.Index_RETIRING, api.Index_DROPPING:
+		l.tendDroppedBuild(e, t, x)
 	}
 }
 
@@ -90,12 +66,12 @@ func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 		if l.canPlace() {
 			l.rebuild(e, t, x, reports)
 		}
-	case x.State == api.Index_READY:
+	case x.State == api.Index_READY, heldBack(t, x):
 	case len(duplicates) > 0:
 		next := l.setState(e, t, x, api.Index_FAILED)
 		next.Failure = "several records share a value of this unique index; change or delete them, then create the index again"
 		next.Duplicates = duplicates[:min(len(duplicates), api.MaxListed)]
-	case covered && every(t.Indexes, func(old *api.Index) bool { return !l.waitsFor(x, old) }):
+	case covered:
 		l.setState(e, t, x, api.Index_READY)
 	}
 }
@@ -137,12 +113,11 @@ func (l *leader) rebuild(e *edit, t *api.Table, old *api.Index, reports []*wire.
 	x.Ranges = l.createShards(e, t.Id, x.Build, x.Definition.Shards)
 }
 
-// waitsFor reports whether a unique rebuild is held back by a build that it
-// replaces. Once ready it grants claims that the old one never hears of, so
-// the old one must by then have stopped answering "not found".
-func (l *leader) waitsFor(x, old *api.Index) bool {
-	return x.State == api.Index_BUILDING && x.Rebuild && x.Definition.Unique &&
-		old.Name == x.Name && old.Build < x.Build && !l.retired(old)
+// heldBack reports whether a unique rebuild waits for a build that it replaces.
+// Once it is ready, or has failed, records gain values that the old one never
+// hears of, so the old one must by then have stopped answering "not found".
+func heldBack(t *api.Table, x *api.Index) bool {
+	return x.Rebuild && x.Definition.Unique && len(topology.Replaced(t, x)) > 0
 }
 
 func (l *leader) setState(e *edit, t *api.Table, x *api.Index, state api.Index_State) *api.Index {
@@ -156,12 +131,7 @@ func (l *leader) setState(e *edit, t *api.Table, x *api.Index, state api.Index_S
 // active reports whether a build is being fed, and is meant to go on.
 func active(x *api.Index) bool { return x.State == api.Index_BUILDING || x.State == api.Index_READY }
 
-// logged reports whether every base shard has a leader, and has logged the
-// table at this version or a later one.
-func (l *leader) logged(t *api.Table, version uint64) bool {
-	return every(l.roll.heard.reports(l.ahead, t.Ranges), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= version })
-}
-
-func (l *leader) retired(x *api.Index) bool {
-	return every(l.roll.heard.reports(l.ahead, x.Ranges), func(r *wire.Report) bool { return r.GetIndex().GetRetired() })
+// serves reports whether every base shard has a leader, and has logged the table.
+func (l *leader) serves(t *api.Table) bool {
+	return every(l.roll.heard.reports(l.ahead, t.Ranges), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() > 0 })
 }

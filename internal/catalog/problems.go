@@ -93,15 +93,20 @@ func indexProblems(status *api.StatusReply) (all []string) {
 
 // note adds a problem about some things, if there are any.
 func note(all []string, format, noun string, names []string) []string {
-	switch n := len(names); {
-	case n == 0:
+	if len(names) == 0 {
 		return all
-	case n == 1:
-		return append(all, fmt.Sprintf(format, noun+" "+names[0]))
-	case n > maxNamed:
-		names = append(names[:maxNamed:maxNamed], "...")
-		fallthrough
-	default:
-		return append(all, fmt.Sprintf(format, fmt.Sprintf("%d %ss (%s)", n, noun, strings.Join(names, ", "))))
 	}
+	return append(all, fmt.Sprintf(format, listOf(noun, names)))
+}
+
+// listOf names one or more things of a kind, and keeps it short.
+func listOf(noun string, names []string) string {
+	n := len(names)
+	if n == 1 {
+		return noun + " " + names[0]
+	}
+	if n > maxNamed {
+		names = append(names[:maxNamed:maxNamed], "...")
+	}
+	return fmt.Sprintf("%d %ss (%s)", n, noun, strings.Join(names, ", "))
 }

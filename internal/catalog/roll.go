@@ -87,9 +87,10 @@ type contact struct {
 	// Runs have no order, so a late heartbeat is known only by its run's name.
 	run, formerRun uint64
 	sequence       uint64
-	// version is the newest catalog that it has been sent, and held the newest that it says it has.
-	version, held uint64
-	queued        bool
+	// version is the newest catalog that it has been sent, held the newest that it
+	// says it has, and saved the newest that it would start with.
+	version, held, saved uint64
+	queued               bool
 }
 
 func newRoll(env shard.Env) *roll {
@@ -143,6 +144,7 @@ func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
 		c.formerRun, c.run = c.run, beat.Run
 	}
 	c.at, c.sequence, c.held = r.env.Now(), beat.Sequence, beat.Version
+	c.saved = beat.SavedVersion
 
 	h := Heard{Replicas: int(beat.Replicas), Traffic: beat.Traffic}
 	if !beat.Whole {

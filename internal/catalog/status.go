@@ -45,7 +45,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 			}
 		}
 	}
-	status.Problems = problems(view, status)
+	status.Problems = append(problems(view, status), c.dropProblems(view)...)
 	return status
 }
 

@@ -157,17 +157,6 @@ func TestOutcomesAreBounded(t *testing.T) {
 	}
 }
 
-func TestDropTableDoesNotWaitForeverForAShard(t *testing.T) {
-	w := worldWithOrders(t, 3)
-	w.do(w.createIndex(false))
-	w.settlesAt("READY")
-	w.holdBase()
-	reply := w.send(w.dropTable("orders"))
-	if took := w.until("a reply", func() bool { return *reply != nil }); took < dropPatience || len(w.view().Shards()) != 1 {
-		t.Errorf("answered after %v, with %d shards left", took, len(w.view().Shards()))
-	}
-}
-
 func TestIndexIsReadyOnlyWhenEveryShardIsCovered(t *testing.T) {
 	w := worldWithOrders(t, 5)
 	w.tamper = func(s *api.Shard, r *wire.Report) {
@@ -201,7 +190,7 @@ func TestIndexShardsOutliveTheBaseShardsUseOfThem(t *testing.T) {
 	w.do(w.createIndex(true))
 	w.settlesAt("READY")
 	w.holdBase()
-	w.do(w.dropIndex())
+	w.pending(w.dropIndex(), "shard 2 ")
 	w.settlesAt("DROPPING")
 	if shards := len(w.view().Shards()); shards != 1+12+8 {
 		t.Errorf("%d shards", shards)

@@ -309,7 +309,7 @@ func (n *fakeNode) lead(s *api.Shard) (leader uint32, r *wire.Report) {
 	case api.Shard_BASE:
 		r.Base = &wire.BaseReport{TableVersion: t.Version, Rows: 100}
 	case api.Shard_INDEX:
-		r.Index = &wire.IndexReport{Covered: true, Retired: !active(topology.Build(t, s.Build)), LagMs: new(uint32(10))}
+		r.Index = &wire.IndexReport{Covered: true, Retired: t.Dropping || !active(topology.Build(t, s.Build)), LagMs: new(uint32(10))}
 	}
 	return leader, r
 }

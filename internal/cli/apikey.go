@@ -109,7 +109,7 @@ func revokeAPIKeyCommand() *cobra.Command {
 	return withRemote(&cobra.Command{
 		Use:     "revoke NAME",
 		Short:   "Revoke an API key, also on connections that are open",
-		Long:    "Returns once every node that is up refuses the key. A node that is cut off from\nthe catalog accepts it until it hears from the catalog again.",
+		Long:    "Succeeds once every node refuses the key. A node that is down or cut off may accept\nit until it hears from the catalog again, so the command then fails, and names it.",
 		Example: "  ledgerline api-key revoke shop",
 		Args:    argsFrom(1, 1),
 	}, func(ctx context.Context, r *remote, args []string) error {

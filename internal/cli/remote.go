@@ -69,9 +69,13 @@ func (r *remote) view(ctx context.Context) *topology.View {
 }
 
 func (r *remote) tableNamed(ctx context.Context, name string) (*api.Table, error) {
-	view := r.view(ctx)
+	whole, stale := r.Catalog(ctx)
+	view := new(topology.View).Apply(whole)
 	if table := view.TableNamed(name); table != nil {
 		return table, nil
+	}
+	if stale != nil {
+		return nil, stale // An old copy cannot show that there is none.
 	}
 	return nil, fmt.Errorf("%w; `ledgerline table list` shows those that there are", view.NoTable(name))
 }

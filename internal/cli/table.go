@@ -46,10 +46,11 @@ func tableListCommand() *cobra.Command {
 		var tables []describe.Table
 		rows := [][]any{{"TABLE", "KEY", "SHARDS", "INDEXES"}}
 		for _, table := range r.view(ctx).Tables() {
-			if !table.Dropping {
-				t := describe.NewTable(table)
-				tables, rows = append(tables, t), append(rows, []any{t.Name, list(t.Key), t.Shards, list(t.Indexes)})
+			t, name := describe.NewTable(table), table.Name
+			if t.Dropping {
+				name += " (dropping)"
 			}
+			tables, rows = append(tables, t), append(rows, []any{name, list(t.Key), t.Shards, list(t.Indexes)})
 		}
 		return r.show(map[string]any{"tables": tables}, func() { r.grid(rows) })
 	})

@@ -16,18 +16,22 @@ type Table struct {
 	Key     []string `json:"key"`
 	Shards  int      `json:"shards"`
 	Indexes []string `json:"indexes"`
+	// Dropping says that the table is being dropped, and still has its name.
+	Dropping bool `json:"dropping,omitzero"`
+	// Unconfirmed says that the catalog did not answer, so the table may be gone or have changed.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 }
 
 // NewTable describes a table.
 func NewTable(table *api.Table) Table {
-	shown := Table{Name: table.Name, Key: table.Key, Shards: len(table.Ranges)}
+	shown := Table{Name: table.Name, Key: table.Key, Shards: len(table.Ranges), Dropping: table.Dropping}
 	for _, x := range NamedIndexes(table) {
 		shown.Indexes = append(shown.Indexes, x.Name)
 	}
 	return shown
 }
 
-// NamedIndexes leaves out the builds that are replaced or being taken away.
+// NamedIndexes leaves out the builds that have been replaced.
 func NamedIndexes(table *api.Table) (named []*api.Index) {
 	for _, x := range table.Indexes {
 		if topology.IndexNamed(table, x.Name) == x {
@@ -104,6 +108,8 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 		shown.State, shown.Progress = "ready", 1
 	case api.Index_FAILED:
 		shown.State = "failed"
+	case api.Index_RETIRING, api.Index_DROPPING:
+		shown.State = "dropping"
 	default:
 	}
 	for _, s := range status.Spreads {

@@ -64,11 +64,18 @@ func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) 
 }
 
 func (s server) getTable(ctx context.Context, t target, _ common) (describe.Table, error) {
-	table, err := s.table(ctx, t)
+	view, stale := s.view(ctx)
+	table, err := t.in(view, stale)
 	if err != nil {
 		return describe.Table{}, err
 	}
-	return describe.NewTable(table), nil
+	return describeTable(table, stale), nil
+}
+
+func describeTable(table *api.Table, stale error) describe.Table {
+	shown := describe.NewTable(table)
+	shown.Unconfirmed = stale != nil
+	return shown
 }
 
 func (s server) listTables(ctx context.Context, _ target, _ common) (reply tablesReply, err error) {
@@ -77,20 +84,22 @@ func (s server) listTables(ctx context.Context, _ target, _ common) (reply table
 		return reply, err
 	}
 	for _, table := range view.Tables() {
-		if !table.Dropping {
-			reply.Tables = append(reply.Tables, describe.NewTable(table))
-		}
+		reply.Tables = append(reply.Tables, describeTable(table, err))
 	}
 	return reply, nil
 }
 
 func (s server) table(ctx context.Context, t target) (*api.Table, error) {
-	view, err := s.view(ctx)
+	return t.in(s.view(ctx))
+}
+
+// in finds the table in a copy of the catalog, which is unconfirmed if stale says why.
+func (t target) in(view *topology.View, stale error) (*api.Table, error) {
 	if table := view.TableNamed(t.table); table != nil {
 		return table, nil
 	}
-	if err != nil {
-		return nil, err // an old copy cannot show that there is none
+	if stale != nil {
+		return nil, stale // an old copy cannot show that there is none
 	}
 	return nil, view.NoTable(t.table)
 }

@@ -211,6 +211,12 @@ func (m *machine) refusal(view *topology.View) *api.Error {
 // see every holder, or the build that it replaces may still answer. The catalog
 // alone is not enough: it may have given up on this build, or be an old copy.
 func (l *leader) refusesClaims() bool {
-	state := l.listed(l.term.View()).GetState()
-	return l.state.Lost || l.index.Rebuild && (!l.state.Validated || state != api.Index_READY && state != api.Index_RETIRING)
+	if l.state.Lost || !l.index.Rebuild {
+		return l.state.Lost
+	}
+	view := l.term.View()
+	x := l.listed(view)
+	// The catalog calls a unique rebuild ready only once those that it replaces are gone. A drop does not wait for that.
+	retiringAlone := x.GetState() == api.Index_RETIRING && len(topology.Replaced(view.Table(l.table.Id), x)) == 0
+	return !l.state.Validated || x.GetState() != api.Index_READY && !retiringAlone
 }

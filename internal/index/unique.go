@@ -138,6 +138,10 @@ func (m *machine) entryOf(doc []byte, version uint64, recordKey []byte) (schema.
 // query fails: a row is never left out for being hard to check.
 func (m *machine) readRecords(env shard.Env, req *shard.Request, source int, keys [][]byte, done func(*wire.ReadReply)) {
 	read := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{Keys: keys}}}
+	if m.unique() {
+		// A hit is not confirmed here, so the base shard must vouch for the index as well.
+		read.GetRead().Build = m.index.Build
+	}
 	env.Call(m.table.Ranges[source].Shard, read, req.Deadline-env.Now(), func(reply *wire.Reply) {
 		if reply.Error != nil {
 			req.Fail(passOn(reply.Error))

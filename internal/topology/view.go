@@ -57,9 +57,7 @@ func (v *View) Apply(d *api.Delta) *View {
 		next.hashed[string(k.Hash)] = k
 	}
 	for _, t := range next.tables {
-		if !t.Dropping {
-			next.named[t.Name] = t
-		}
+		next.named[t.Name] = t
 	}
 	return next
 }
@@ -78,7 +76,7 @@ func (v *View) Node(id uint32) *api.Node { return v.nodes[id] }
 // Table returns a table, or nil.
 func (v *View) Table(id uint32) *api.Table { return v.tables[id] }
 
-// TableNamed returns the table that has a name now, or nil.
+// TableNamed returns the table that has a name now, or nil. It may be one that is being dropped.
 func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
 
 // NoTable says why TableNamed found nothing.
@@ -113,14 +111,29 @@ func (v *View) Tables() []*api.Table { return sorted(v.tables) }
 // Shards returns all shards, by id.
 func (v *View) Shards() []*api.Shard { return sorted(v.shards) }
 
-// IndexNamed returns the newest build that has a name and is not being taken away, or nil.
+// IndexNamed returns the newest build that has a name, or nil. It may be one that is being dropped.
 func IndexNamed(t *api.Table, name string) *api.Index {
 	for _, x := range slices.Backward(t.GetIndexes()) {
-		if x.Name == name && x.State != api.Index_RETIRING && x.State != api.Index_DROPPING {
+		if x.Name == name {
 			return x
 		}
 	}
 	return nil
+}
+
+// Dropping reports whether a build is being taken away.
+func Dropping(x *api.Index) bool {
+	return x.GetState() == api.Index_RETIRING || x.GetState() == api.Index_DROPPING
+}
+
+// Replaced returns the earlier builds of the same index that a table still lists.
+func Replaced(t *api.Table, x *api.Index) (earlier []*api.Index) {
+	for _, other := range t.GetIndexes() {
+		if other.Name == x.GetName() && other.Build < x.GetBuild() {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier
 }
 
 // Build returns one of a table's builds, or nil.

@@ -46,7 +46,7 @@ func Step(ctx context.Context, host Host, req *api.VerifyRequest) (*api.VerifyRe
 	var err error
 	switch {
 	case s.index == nil:
-		err = api.Errorf(api.Error_NOT_FOUND, "table %q has no such index, or no longer", req.Table)
+		err = api.Errorf(api.Error_UNAVAILABLE, "this node knows of no such index of table %q: it has been dropped, or the node is behind", req.Table)
 	case slices.ContainsFunc(s.index.Ranges, isOurs):
 		err = s.checkEntries(ctx)
 	case slices.ContainsFunc(s.table.Ranges, isOurs):

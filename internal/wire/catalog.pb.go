@@ -353,8 +353,10 @@ type Heartbeat struct {
 	// Rises by one with each heartbeat of a run.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version of the node's copy of the catalog.
-	Version  uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Replicas uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The version of the copy on its disk, or 0 until this run has saved one.
+	SavedVersion uint64 `protobuf:"varint,20,opt,name=saved_version,json=savedVersion,proto3" json:"saved_version,omitempty"`
+	Replicas     uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// `reports` has every report. Otherwise it has those that changed since the
 	// last heartbeat, and `ended` has the shards that no longer report.
 	Whole   bool      `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
@@ -421,6 +423,13 @@ func (x *Heartbeat) GetSequence() uint64 {
 func (x *Heartbeat) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSavedVersion() uint64 {
+	if x != nil {
+		return x.SavedVersion
 	}
 	return 0
 }
@@ -787,12 +796,13 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xbf\x02\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xe4\x02\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
+	"\rsaved_version\x18\x14 \x01(\x04R\fsavedVersion\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x121\n" +
 	"\areports\x18\a \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12\x14\n" +

@@ -222,6 +222,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Run = m.Run
 	r.Sequence = m.Sequence
 	r.Version = m.Version
+	r.SavedVersion = m.SavedVersion
 	r.Replicas = m.Replicas
 	r.Whole = m.Whole
 	if rhs := m.Reports; rhs != nil {
@@ -737,6 +738,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Traffic, that.Traffic) {
+		return false
+	}
+	if this.SavedVersion != that.SavedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1358,6 +1362,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Traffic != nil {
 		if vtmsg, ok := interface{}(m.Traffic).(interface {
@@ -2005,6 +2016,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l = proto.Size(m.Traffic)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SavedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3259,6 +3273,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedVersion", wireType)
+			}
+			m.SavedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5038,6 +5071,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedVersion", wireType)
+			}
+			m.SavedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

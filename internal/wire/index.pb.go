@@ -632,8 +632,10 @@ func (x *ChunkReply) GetWaitUs() uint32 {
 
 // Read asks a base shard for the present state of some records.
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Unless 0, the read is refused once the shard has logged this build's removal.
+	Build         uint32 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *Read) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Read) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
 }
 
 type ReadReply struct {
@@ -1003,9 +1012,10 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"%\n" +
 	"\n" +
 	"ChunkReply\x12\x17\n" +
-	"\await_us\x18\x01 \x01(\rR\x06waitUs\"\x1a\n" +
+	"\await_us\x18\x01 \x01(\rR\x06waitUs\"0\n" +
 	"\x04Read\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"S\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\rR\x05build\"S\n" +
 	"\tReadReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x10\n" +

@@ -195,6 +195,7 @@ function offenders(x) {
 function indexState(x) {
   const state = (tone, label, note, ...more) => el('div', {}, el('span', { className: `pill ${tone}` }, label), el('small', {}, note), more);
   if (x.state === 'failed') return state('bad', 'failed', x.failure, ...offenders(x));
+  if (x.state === 'dropping') return state('warn', 'dropping', 'waits for its shards');
   if (x.state === 'building') {
     return state('blue', x.paused ? 'paused' : 'building', `${Math.floor(100 * x.progress)}% of ${short(x.rows_total)}`, el('progress', { value: x.progress }));
   }

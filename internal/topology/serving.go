@@ -1,0 +1,31 @@
+package topology
+
+import "github.com/ledgerline/ledgerline/api"
+
+// A drop takes effect only when its table or index leaves the catalog. Until then
+// a shard that is cut off may still answer, so "not found" would be wrong.
+// Either refusal may come only from a copy that is behind: see that it is not.
+
+// ServingTable returns the table to which a request for a name goes.
+func (v *View) ServingTable(name string) (*api.Table, *api.Error) {
+	switch t := v.named[name]; {
+	case t == nil:
+		return nil, v.NoTable(name)
+	case t.Dropping:
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "table %q is being dropped; `ledgerline status` says if that has to wait", name)
+	default:
+		return t, nil
+	}
+}
+
+// ServingIndex returns the build to which a query for a name goes, once it is ready.
+func ServingIndex(t *api.Table, name string) (*api.Index, *api.Error) {
+	switch x := IndexNamed(t, name); {
+	case x == nil:
+		return nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", t.Name, name)
+	case Dropping(x):
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "index %q is being dropped; `ledgerline status` says if that has to wait", name)
+	default:
+		return x, nil
+	}
+}

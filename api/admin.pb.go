@@ -1310,7 +1310,8 @@ type ShardStatus struct {
 	// The node that leads, or 0.
 	Leader uint32 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The voters that are alive and keeping up.
-	HealthyReplicas uint32 `protobuf:"varint,3,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
+	HealthyReplicas uint32       `protobuf:"varint,3,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
+	Consistency     *Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The nodes that its replicas wait for at the restart gate.
 	WaitingFor    []uint32 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1366,6 +1367,13 @@ func (x *ShardStatus) GetHealthyReplicas() uint32 {
 		return x.HealthyReplicas
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
 }
 
 func (x *ShardStatus) GetWaitingFor() []uint32 {
@@ -1467,7 +1475,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\"<\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"<\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xf6\x04\n" +
@@ -1570,23 +1578,25 @@ const file_api_admin_proto_rawDesc = "" +
 	"\afrom_ms\x18\x01 \x01(\x02R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x02R\x04toMs\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x03 \x01(\x02R\tperSecond\"\x9d\x01\n" +
+	"per_second\x18\x03 \x01(\x02R\tperSecond\"\xdb\x01\n" +
 	"\vShardStatus\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.ledgerline.v1.ShardR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12)\n" +
-	"\x10healthy_replicas\x18\x03 \x01(\rR\x0fhealthyReplicas\x12\x1f\n" +
+	"\x10healthy_replicas\x18\x03 \x01(\rR\x0fhealthyReplicas\x12<\n" +
+	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\rR\n" +
 	"waitingFor\"#\n" +
 	"\rGiveUpRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\",\n" +
 	"\vGiveUpReply\x12\x1d\n" +
 	"\n" +
-	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\x9e\x03\n" +
+	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\xf7\x03\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
 	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12B\n" +
-	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12B\n" +
+	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12W\n" +
+	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
 	"\x06Status\x12\x1c.ledgerline.v1.StatusRequest\x1a\x1a.ledgerline.v1.StatusReply\x12B\n" +
 	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
@@ -1605,33 +1615,36 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_admin_proto_goTypes = []any{
-	(Drift_Kind)(0),          // 0: ledgerline.v1.Drift.Kind
-	(*CatalogRequest)(nil),   // 1: ledgerline.v1.CatalogRequest
-	(*AlterRequest)(nil),     // 2: ledgerline.v1.AlterRequest
-	(*CreateTable)(nil),      // 3: ledgerline.v1.CreateTable
-	(*CreateIndex)(nil),      // 4: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),        // 5: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),    // 6: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),       // 7: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil), // 8: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),    // 9: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 10: ledgerline.v1.VerifyReply
-	(*Drift)(nil),            // 11: ledgerline.v1.Drift
-	(*StatusRequest)(nil),    // 12: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),      // 13: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),       // 14: ledgerline.v1.NodeStatus
-	(*Traffic)(nil),          // 15: ledgerline.v1.Traffic
-	(*Latency)(nil),          // 16: ledgerline.v1.Latency
-	(*ShardStatus)(nil),      // 17: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),    // 18: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),      // 19: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),           // 20: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),  // 21: ledgerline.v1.IndexDefinition
-	(*Index)(nil),            // 22: ledgerline.v1.Index
-	(*Spread)(nil),           // 23: ledgerline.v1.Spread
-	(*Node)(nil),             // 24: ledgerline.v1.Node
-	(*Shard)(nil),            // 25: ledgerline.v1.Shard
-	(*Delta)(nil),            // 26: ledgerline.v1.Delta
+	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
+	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
+	(*AlterRequest)(nil),         // 2: ledgerline.v1.AlterRequest
+	(*CreateTable)(nil),          // 3: ledgerline.v1.CreateTable
+	(*CreateIndex)(nil),          // 4: ledgerline.v1.CreateIndex
+	(*IndexName)(nil),            // 5: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 6: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 7: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 8: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 9: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 10: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 11: ledgerline.v1.Drift
+	(*StatusRequest)(nil),        // 12: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 13: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 14: ledgerline.v1.NodeStatus
+	(*Traffic)(nil),              // 15: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 16: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 17: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 18: ledgerline.v1.GiveUpRequest
+	(*GiveUpReply)(nil),          // 19: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 20: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),      // 21: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 22: ledgerline.v1.Index
+	(*Spread)(nil),               // 23: ledgerline.v1.Spread
+	(*Node)(nil),                 // 24: ledgerline.v1.Node
+	(*Shard)(nil),                // 25: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 26: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 27: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 28: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 29: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -1656,23 +1669,26 @@ var file_api_admin_proto_depIdxs = []int32{
 	16, // 19: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
 	16, // 20: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
 	25, // 21: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	1,  // 22: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 23: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	5,  // 24: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	9,  // 25: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	12, // 26: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	18, // 27: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	26, // 28: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	7,  // 29: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	8,  // 30: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	10, // 31: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	13, // 32: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	19, // 33: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	28, // [28:34] is the sub-list for method output_type
-	22, // [22:28] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 22: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	1,  // 23: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 24: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	5,  // 25: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	9,  // 26: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	27, // 27: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	12, // 28: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	18, // 29: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	28, // 30: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	7,  // 31: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	8,  // 32: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	10, // 33: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	29, // 34: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	13, // 35: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	19, // 36: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	30, // [30:37] is the sub-list for method output_type
+	23, // [23:30] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1681,6 +1697,7 @@ func file_api_admin_proto_init() {
 		return
 	}
 	file_api_catalog_proto_init()
+	file_api_consistency_proto_init()
 	file_api_admin_proto_msgTypes[1].OneofWrappers = []any{
 		(*AlterRequest_CreateTable)(nil),
 		(*AlterRequest_DropTable)(nil),

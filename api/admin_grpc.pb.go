@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Catalog_FullMethodName     = "/ledgerline.v1.Admin/Catalog"
-	Admin_Alter_FullMethodName       = "/ledgerline.v1.Admin/Alter"
-	Admin_IndexStatus_FullMethodName = "/ledgerline.v1.Admin/IndexStatus"
-	Admin_Verify_FullMethodName      = "/ledgerline.v1.Admin/Verify"
-	Admin_Status_FullMethodName      = "/ledgerline.v1.Admin/Status"
-	Admin_GiveUp_FullMethodName      = "/ledgerline.v1.Admin/GiveUp"
+	Admin_Catalog_FullMethodName       = "/ledgerline.v1.Admin/Catalog"
+	Admin_Alter_FullMethodName         = "/ledgerline.v1.Admin/Alter"
+	Admin_IndexStatus_FullMethodName   = "/ledgerline.v1.Admin/IndexStatus"
+	Admin_Verify_FullMethodName        = "/ledgerline.v1.Admin/Verify"
+	Admin_CheckReplicas_FullMethodName = "/ledgerline.v1.Admin/CheckReplicas"
+	Admin_Status_FullMethodName        = "/ledgerline.v1.Admin/Status"
+	Admin_GiveUp_FullMethodName        = "/ledgerline.v1.Admin/GiveUp"
 )
 
 // AdminClient is the client API for Admin service.
@@ -40,6 +41,8 @@ type AdminClient interface {
 	IndexStatus(ctx context.Context, in *IndexName, opts ...grpc.CallOption) (*IndexStatusReply, error)
 	// Verify compares a piece of one shard, of a table or of its index, with the other side.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
+	// CheckReplicas compares one span of a shard on all its replicas. One that differs is rebuilt.
+	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasReply, error)
 	// Status falls back on asking the nodes themselves while the catalog is down.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error)
 	// GiveUp tells every reachable node to stop waiting for a node that is lost
@@ -95,6 +98,16 @@ func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckReplicasReply)
+	err := c.cc.Invoke(ctx, Admin_CheckReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusReply)
@@ -128,6 +141,8 @@ type AdminServer interface {
 	IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error)
 	// Verify compares a piece of one shard, of a table or of its index, with the other side.
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
+	// CheckReplicas compares one span of a shard on all its replicas. One that differs is rebuilt.
+	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasReply, error)
 	// Status falls back on asking the nodes themselves while the catalog is down.
 	Status(context.Context, *StatusRequest) (*StatusReply, error)
 	// GiveUp tells every reachable node to stop waiting for a node that is lost
@@ -154,6 +169,9 @@ func (UnimplementedAdminServer) IndexStatus(context.Context, *IndexName) (*Index
 }
 func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*VerifyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
+}
+func (UnimplementedAdminServer) CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckReplicas not implemented")
 }
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
@@ -254,6 +272,24 @@ func _Admin_Verify_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_CheckReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CheckReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CheckReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CheckReplicas(ctx, req.(*CheckReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -312,6 +348,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Verify",
 			Handler:    _Admin_Verify_Handler,
+		},
+		{
+			MethodName: "CheckReplicas",
+			Handler:    _Admin_CheckReplicas_Handler,
 		},
 		{
 			MethodName: "Status",

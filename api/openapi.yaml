@@ -385,6 +385,8 @@ components:
         nodes: {type: array, items: *integer}
         leader: *integer
         healthy_replicas: *integer
+        checked_at: {type: string, format: date-time, description: When its replicas were last found to hold the same state.}
+        differences: {type: integer, description: How many consistency checks have ever found a replica that differs.}
         waiting_for: {type: array, items: *integer}
     Error:
       type: object

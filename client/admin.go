@@ -96,6 +96,11 @@ func (c *Client) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Verif
 	return askFor(ctx, c, api.AdminClient.Verify, req)
 }
 
+// CheckReplicas takes one step of `ledgerline replicas verify`.
+func (c *Client) CheckReplicas(ctx context.Context, req *api.CheckReplicasRequest) (*api.CheckReplicasReply, error) {
+	return askFor(ctx, c, api.AdminClient.CheckReplicas, req)
+}
+
 // Status returns the nodes, shards and indexes, and what is unhealthy.
 func (c *Client) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusReply, error) {
 	return askFor(ctx, c, api.AdminClient.Status, req)

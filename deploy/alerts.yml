@@ -51,6 +51,28 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left, and stops when it is full."
           runbook: A full disk
 
+      - alert: LedgerlineReplicasDisagree
+        expr: sum(ledgerline_shards_inconsistent) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of {{ $value }} shards differ, and no majority agrees. Answers may be wrong."
+          runbook: Replicas that differ
+
+      - alert: LedgerlineReplicaDiffered
+        expr: sum(increase(ledgerline_checksum_differences_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A consistency check found a replica that differed from the others.
+          runbook: Replicas that differ
+
+      - alert: LedgerlineChecksOverdue
+        expr: time() - min(ledgerline_oldest_check_timestamp_seconds) > 86400 or sum(ledgerline_shards_unchecked) > 0
+        for: 2d
+        labels: {severity: ticket}
+        annotations:
+          summary: Some shards have gone days without a consistency check. They wait until all their replicas are healthy.
+          runbook: Replicas that differ
+
       - alert: LedgerlineNodeDown
         expr: up{job="ledgerline"} == 0
         for: 2m

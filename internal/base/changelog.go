@@ -13,6 +13,8 @@ import (
 //
 //	the bytes ever logged before it (8) | wire.Run
 
+const runHeaderBytes = 8
+
 // A fetch reads about so many bytes of runs, and more only to gain on the writers.
 const (
 	usualBytesRead = 128 << 10
@@ -63,7 +65,7 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	read := 0
 	collect := func(stored []byte) {
 		var run wire.Run
-		wire.MustDecode(&run, stored[8:])
+		wire.MustDecode(&run, stored[runHeaderBytes:])
 		for _, e := range run.Effects {
 			if e.Shard == to && e.Version > from {
 				feed.Effects = append(feed.Effects, e.CloneVT())

@@ -11,6 +11,7 @@
 // only after all earlier terms: so nothing can come between the read and the apply.
 //
 //	machine.go, changelog.go, results.go   the replicated state
+//	checksum.go  the form in which replicas compare it
 //	leader.go    reads, and upkeep
 //	records.go   the records that the leader last used, in memory
 //	write.go     a write, from latch to commit

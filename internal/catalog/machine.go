@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"sort"
 	"time"
@@ -111,6 +112,8 @@ func (m *machine) Follow(shard.Env, *shard.Request) bool { return false }
 func (m *machine) State() []byte {
 	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded})
 }
+
+func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
 
 func (m *machine) Apply(command []byte) any {
 	change := decode[wire.CatalogChange](command)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ func problems(view *topology.View, status *api.StatusReply) []string {
 	if !status.CatalogUp {
 		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
 	}
-	return slices.Concat(all, shardProblems(view, status), nodeProblems(status), indexProblems(status))
+	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), nodeProblems(status), indexProblems(status))
 }
 
 func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
@@ -51,6 +52,21 @@ func shardProblems(view *topology.View, status *api.StatusReply) (all []string) 
 	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. Start what is missing. "+
 		"If a node is lost for good, `ledgerline give-up NODE` goes on without it, at the risk of losing acknowledged writes.", "node", awaited)
 	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
+}
+
+func consistencyProblems(view *topology.View, status *api.StatusReply) (all []string) {
+	var undecided, differing []string
+	for _, s := range status.Shards {
+		if s.Consistency.GetNoMajority() {
+			undecided = append(undecided, fmt.Sprint(s.Shard.Id))
+		}
+		for _, node := range s.Consistency.GetDiffering() {
+			differing = append(differing, fmt.Sprintf("of shard %d on %s", s.Shard.Id, cmp.Or(view.Node(node).GetName(), "a former node")))
+		}
+	}
+	all = note(all, "The replicas of %s differ, and no majority agrees, so none is rebuilt and answers may be wrong. "+
+		"Keep every disk, and see \"Replicas that differ\" in the operating guide.", "shard", undecided)
+	return note(all, "Found to differ from the majority, and being rebuilt and checked again: %s. Suspect the hardware.", "replica", differing)
 }
 
 func nodeProblems(status *api.StatusReply) (all []string) {

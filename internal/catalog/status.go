@@ -28,6 +28,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 		slices.Sort(awaited)
 		status.Shards = append(status.Shards, &api.ShardStatus{
 			Shard: s, Leader: leader, HealthyReplicas: report.GetHealthyReplicas(), WaitingFor: slices.Compact(awaited),
+			Consistency: report.GetConsistency(),
 		})
 	}
 	held := holdings(view)

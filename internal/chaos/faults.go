@@ -36,6 +36,7 @@ var faults = []fault{
 	{"cut-clients", 3, (*nemesis).cutClients},
 	{"cut-pair", 3, (*nemesis).cutPair},
 	{"ragged-heal", 2, (*nemesis).raggedHeal},
+	{"failpoint-alter-state", 2, (*nemesis).alterState},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
@@ -43,7 +44,7 @@ var faults = []fault{
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-effects", "index-feed", "change-log",
-	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed",
+	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state",
 }
 
 func (n *nemesis) leader() int {

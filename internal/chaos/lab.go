@@ -77,6 +77,7 @@ func (lab *Lab) flags(i int) []string {
 	lab.complain(err)
 	return append([]string{
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
+		"--check-interval", checkInterval.String(),
 		// About a fifth of the mix adds an open order to the index by status.
 		"--hot-rate", fmt.Sprint(max(10, lab.cfg.Workload.Rate/5)),
 		// The much-read values get relays now and then.
@@ -93,6 +94,7 @@ func (lab *Lab) close() error {
 		lab.Cluster.Stop()
 		for _, n := range lab.Cluster.Nodes() {
 			lab.complain(crashed(n))
+			lab.complain(lab.differed(n))
 		}
 	}
 	lab.Network.Close()

@@ -44,6 +44,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(),
 		tableCommand(),
 		indexCommand(),
+		replicasCommand(),
 		drainCommand(),
 		giveUpCommand(),
 		apiKeyCommand(),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -98,17 +99,29 @@ func (p printer) shards(shards []describe.Shard, most int, names map[uint32]stri
 		}
 		return list(all)
 	}
-	rows := [][]any{{"SHARD", "OF", "LEADER", "REPLICAS", "HEALTHY", "WAITS FOR"}}
+	rows := [][]any{{"SHARD", "OF", "LEADER", "REPLICAS", "HEALTHY", "WAITS FOR", "CHECKED"}}
 	for _, s := range shards[:min(most, len(shards))] {
 		of := cmp.Or(s.Table, s.Kind)
 		if s.Index != "" {
 			of += "/" + s.Index
 		}
-		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, named(s.WaitingFor...)})
+		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, named(s.WaitingFor...), checked(s)})
 	}
 	p.say("")
 	p.grid(rows)
 	if len(shards) > most {
 		p.say("and %d more; --shards lists all.", len(shards)-most)
 	}
+}
+
+// checked says when a shard's replicas were last found alike, and whether they ever were not.
+func checked(s describe.Shard) string {
+	text := "-"
+	if !s.CheckedAt.IsZero() {
+		text = humanize.Time(s.CheckedAt)
+	}
+	if s.Differences > 0 {
+		text += fmt.Sprintf(" (has differed: %d)", s.Differences)
+	}
+	return text
 }

@@ -2,6 +2,7 @@ package describe
 
 import (
 	"strings"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -42,6 +43,9 @@ type Shard struct {
 	Leader          uint32   `json:"leader,omitzero"`
 	HealthyReplicas uint32   `json:"healthy_replicas"`
 	WaitingFor      []uint32 `json:"waiting_for,omitzero"`
+	// CheckedAt is when its replicas were last found alike. Differences counts the checks that found otherwise.
+	CheckedAt   time.Time `json:"checked_at,omitzero"`
+	Differences uint64    `json:"differences,omitzero"`
 }
 
 // NewStatus describes the cluster. It takes only names from the view.
@@ -77,6 +81,10 @@ func newShard(view *topology.View, status *api.ShardStatus) Shard {
 		ID: shard.GetId(), Kind: strings.ToLower(shard.GetKind().String()),
 		Table: table.GetName(), Index: topology.Build(table, shard.GetBuild()).GetName(),
 		Leader: status.Leader, HealthyReplicas: status.HealthyReplicas, WaitingFor: status.WaitingFor,
+	}
+	shown.Differences = status.Consistency.GetDifferences()
+	if at := status.Consistency.GetCheckedAt(); at != 0 {
+		shown.CheckedAt = time.Unix(at, 0).UTC()
 	}
 	for _, m := range shard.GetMembers() {
 		shown.Nodes = append(shown.Nodes, m.Node)

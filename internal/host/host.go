@@ -64,6 +64,7 @@ type Config struct {
 	Silence time.Duration
 	// ShedAfter is how long work may wait for a lane before writes are refused.
 	ShedAfter time.Duration
+	Checks    replica.CheckOptions
 	Log       *slog.Logger
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
@@ -241,6 +242,8 @@ type Stats struct {
 	SnapshotsSent, SnapshotsInstalled               uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds uint64
+	// Differences counts the consistency checks in which a leader found one.
+	CheckedBytes, Differences uint64
 	// Refused counts clients' requests, and Dropped peers' frames, that met a full lane.
 	Refused, Dropped uint64
 	// LaneDelay is how long work now waits for the busiest lane.
@@ -254,7 +257,7 @@ func (h *Host) Stats() Stats {
 		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Confirms: c.Confirms.Load(),
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
-		Rebuilds: c.Rebuilds.Load(),
+		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.CheckedBytes.Load(), Differences: c.Differences.Load(),
 	}
 	for _, w := range h.workers {
 		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())

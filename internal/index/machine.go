@@ -31,6 +31,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -114,6 +115,8 @@ func (m *machine) State() []byte {
 	defer func() { m.state.Intents = nil }()
 	return wire.Encode(m.state)
 }
+
+func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
 
 func (m *machine) Begin(uint64) {}
 

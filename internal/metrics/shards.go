@@ -32,6 +32,7 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 	s.gauge("shards_led", "Shards that this node leads.", float64(len(led)), nil)
 	s.gauge("shards_weak", "Led shards with too few healthy replicas.", weak, nil)
 	s.gauge("replicas_waiting", "Replicas that wait at the restart gate.", waiting, nil)
+	s.consistency(led)
 	if led[api.CatalogShard] != nil {
 		s.catalog(view)
 	}
@@ -48,6 +49,24 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 			}
 		}
 	}
+}
+
+func (s scrape) consistency(led map[uint32]*wire.Report) {
+	var undecided, unchecked float64
+	oldest := math.Inf(1)
+	for _, r := range led {
+		if r.Consistency.GetNoMajority() {
+			undecided++
+		}
+		if at := r.Consistency.GetCheckedAt(); at == 0 {
+			unchecked++
+		} else {
+			oldest = min(oldest, float64(at))
+		}
+	}
+	s.gauge("shards_inconsistent", "Led shards whose replicas differ, with no majority to rebuild from.", undecided, nil)
+	s.gauge("shards_unchecked", "Led shards that have never finished a consistency check.", unchecked, nil)
+	s.gauge("oldest_check_timestamp_seconds", "When the led shard that was checked longest ago was last found consistent; +Inf if none was.", oldest, nil)
 }
 
 func among(led map[uint32]*wire.Report, ranges []*api.Range) (reports []*wire.Report) {

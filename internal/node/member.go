@@ -25,6 +25,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/replica"
 	"github.com/ledgerline/ledgerline/internal/server"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -88,6 +89,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	h := host.New(host.Config{
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold,
 		Open: n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
+		Checks: replica.CheckOptions{Interval: n.CheckInterval},
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },

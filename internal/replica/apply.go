@@ -61,13 +61,22 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 	if own {
 		t.entriesInFlight--
 	}
+	var span *wire.CheckSpan
 	for data := e.Data; len(data) > 0; {
 		command, n := protowire.ConsumeBytes(data)
 		data = data[n:]
-		result := r.machine.Apply(command)
+		var result any
+		if len(command) > 0 && command[0] == hostCommand {
+			span = r.applyCheck(command[1:])
+		} else {
+			result = r.machine.Apply(command)
+		}
 		if own {
 			t.applied(result)
 		}
+	}
+	if span != nil {
+		r.beginHashing(span)
 	}
 }
 

@@ -221,7 +221,7 @@ func (r *replica) report() *wire.Report {
 	if t == nil || t.leader == nil {
 		return nil
 	}
-	report, group := &wire.Report{Shard: r.shard, Term: t.number}, r.applied.Group
+	report, group := &wire.Report{Shard: r.shard, Term: t.number, Consistency: r.applied.Consistency}, r.applied.Group
 	for _, v := range group.Voters {
 		if t.caughtUp(v.Replica) || t.alive(v.Replica) && t.Now() < t.follower(v.Replica).healthyUntil {
 			report.HealthyReplicas++

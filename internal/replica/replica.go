@@ -41,6 +41,7 @@ type replica struct {
 	election
 	requests
 	incoming *incoming
+	hashing  *hashing
 }
 
 func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta, whole bool) *replica {
@@ -112,6 +113,7 @@ func (r *replica) close() {
 	r.endTerm()
 	r.dismissAll()
 	r.abandonIncoming()
+	r.endHashing()
 	r.space.Close()
 }
 
@@ -168,6 +170,8 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 		if body.SnapshotChunk.To == r.id {
 			r.receiveChunk(from, body.SnapshotChunk)
 		}
+	case *wire.Envelope_Checksum:
+		r.receiveChecksum(from, body.Checksum)
 	case *wire.Envelope_SnapshotAck:
 		if r.term != nil {
 			r.term.chunkAcked(body.SnapshotAck)
@@ -179,6 +183,7 @@ func (r *replica) tick() {
 	now := r.set.Lane.Now()
 	r.expireRequests(now)
 	r.tickIncoming(now)
+	r.tickHashing(now)
 	if r.gate != nil {
 		r.tickGate(now)
 	}

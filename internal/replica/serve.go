@@ -58,6 +58,9 @@ func (r *replica) serve(req *shard.Request) {
 		return
 	}
 	switch {
+	case r.term != nil && r.term.leader != nil && req.GetCheckReplicas() != nil:
+		r.served = append(r.served, req)
+		r.term.checks.requests = append(r.term.checks.requests, req)
 	case r.term != nil && r.term.leader != nil:
 		if req.Attested {
 			req.Tenure = r.term.tenure()

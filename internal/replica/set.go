@@ -17,6 +17,8 @@
 //	serve.go       requests, their deadlines, and who answers them
 //	warm.go        keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind
+//	consistency.go finding a replica whose state differs from the others'
+//	checksum.go    hashing a span of the state for that
 //	rebuild.go     giving up a state that cannot be trusted
 //	tail.go        keeping the entries that follow a snapshot, until that replica has them
 //	membership.go  moving replicas and leadership to where the catalog wants them
@@ -27,6 +29,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -58,6 +61,7 @@ type Site struct {
 	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
+	Checks     CheckOptions
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
 	// Fatal stops the node, and does not return.
@@ -69,6 +73,8 @@ type Counters struct {
 	Elections, Entries, Commands, Confirms, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds atomic.Uint64
+	// Differences counts the consistency checks in which a leader found one.
+	CheckedBytes, Differences atomic.Uint64
 }
 
 // Set is the replicas of one lane. All their writes of one turn go to the log
@@ -83,6 +89,7 @@ type Set struct {
 	afterSync  []func()
 	transfers  int // snapshots being sent
 	warmer     warmer
+	checkAt    time.Duration // no routine consistency check begins before this
 	stopping   bool
 	oldDisk    bool
 	scratch    outgoing

@@ -47,6 +47,7 @@ type term struct {
 	heldAcks []*wire.RaftMessage
 
 	confirms  confirms
+	checks    checks
 	followers map[uint64]*follower
 	transfers []*transfer
 	tails     []*tail
@@ -71,6 +72,7 @@ func (r *replica) beginTerm() {
 	now := r.set.Lane.Now()
 	t := &term{number: r.raft.BasicStatus().GetTerm(), followers: map[uint64]*follower{}, majorityAt: now, heartbeatAt: now}
 	t.env = env{r, func() bool { return r.term == t }}
+	t.checks.notBefore = now + r.set.Checks.delay()
 	r.term = t
 	r.set.Counters.Elections.Add(1)
 }
@@ -249,6 +251,7 @@ func (t *term) tick(now time.Duration) {
 	t.tickTails(now)
 	if t.leader != nil && t.current() {
 		t.tickConfirm(now)
+		t.tickChecks(now)
 		t.move(now)
 		t.leader.Tick()
 	}

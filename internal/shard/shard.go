@@ -14,6 +14,7 @@
 package shard
 
 import (
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -41,6 +42,9 @@ type Machine interface {
 	// State returns what the machine keeps in memory. The host stores it, and
 	// the applied position, in one batch with all writes to the space so far.
 	State() []byte
+	// Checksum adds the State to a sum, and returns what adds the keys. It is called right after
+	// State. Replicas that have applied the same commands must come to the same sum.
+	Checksum(sum io.Writer) Hasher
 	// Lead is called once this replica leads and has applied every earlier term.
 	Lead(Term) Leader
 	// Follow offers a request to a replica that does not lead. It returns false
@@ -84,7 +88,7 @@ type Env interface {
 type Term interface {
 	Env
 	Number() uint64
-	// Propose logs a command. Commands apply in the order proposed, and done,
+	// Propose logs a command, which must not begin with a zero byte. Commands apply in the order proposed, and done,
 	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))
 	// Confirm calls done once a majority has, after this call, acknowledged

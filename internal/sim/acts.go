@@ -45,7 +45,7 @@ func (w *world) drawLoss() func() {
 	case w.act == 0 && w.chance(40):
 		return nil
 	}
-	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.forgetAfterPledge, w.emptyDisk, w.loseMachine, w.loseMachine)
+	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.forgetAfterPledge, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState)
 }
 
 func (w *world) hurt(length time.Duration) {
@@ -61,7 +61,8 @@ func (w *world) recovers(load *workload) bool {
 	}
 	w.heal()
 	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
-	return w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write")
+	return w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write") &&
+		w.compareReplicas(func(t *truth) bool { return t.altered })
 }
 
 // beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.

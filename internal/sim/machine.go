@@ -62,6 +62,8 @@ type process struct {
 	run     uint64
 	host    *host.Host
 	logs    *raftlog.Store
+	// replicas holds the machine that was last opened for each shard.
+	replicas map[uint32]*watched
 
 	startedAt time.Duration
 	// Until thawAt nothing runs, and what is due gathers in frozen.
@@ -141,7 +143,7 @@ func (m *machine) join(run uint64) {
 func (m *machine) start(run uint64) {
 	d := m.disk
 	m.note("%s starts as node %d", m, d.node)
-	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d)}
+	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[uint32]*watched{}}
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	p.checkDeleted(d)
 	p.host = host.New(host.Config{
@@ -156,6 +158,7 @@ func (m *machine) start(run uint64) {
 		Postpone:           p.postpone,
 		Applying:           p.applying,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
+		Checks:             m.checks,
 		CourierAbove:       m.courierAbove,
 		Seed:               m.rand.Uint64() | 1,
 		Offload:            func(work func()) { p.later(m.diskLatency(), work) },

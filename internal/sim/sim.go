@@ -12,6 +12,7 @@
 //
 //   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);
 //   - a lease vouches for an entry that is removed without a mark (leases.go);
+//   - replicas' checksums differ though no fault altered one, or agree though one did (consistency.go);
 //   - the clients' history breaks a promise (package check); or
 //   - after the faults end, the cluster does not settle: every shard led and
 //     replicated, every build ended, no intent left, each index equal to its table.
@@ -30,6 +31,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/check"
 	"github.com/ledgerline/ledgerline/internal/history"
 	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/replica"
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
@@ -56,6 +58,7 @@ type Stats struct {
 	Faults, OldDisks, LaterActs          int
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds, Rebuilds       int
+	Compared, Differences                int
 }
 
 // Add sums up two runs.
@@ -64,6 +67,7 @@ func (s *Stats) Add(t Stats) {
 		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
+		s.Compared + t.Compared, s.Differences + t.Differences,
 	}
 }
 
@@ -133,6 +137,8 @@ type settings struct {
 	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
 	succession   bool
 	courierAbove int
+	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
+	checks replica.CheckOptions
 }
 
 // Run plays the schedule of a seed.
@@ -155,6 +161,7 @@ func Run(seed uint64, story Story) (result Result) {
 		courierAbove:       oneOf(s, 0, 0, 1),
 		detoured:           oneOf(s, 0, 0, 10, 60),
 		succession:         s.chance(8),
+		checks:             replica.CheckOptions{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 	}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -185,6 +192,7 @@ func (w *world) play(calm func(*workload)) {
 		w.rest()
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })
+		w.compareReplicas(func(*truth) bool { return true })
 	}
 	w.sumUp()
 	for _, id := range slices.Sorted(maps.Keys(w.truths)) {
@@ -248,5 +256,6 @@ func (w *world) await(what string, done func() bool) bool {
 
 func (w *world) count(s host.Stats) {
 	w.stats.Elections += int(s.Elections)
+	w.stats.Differences += int(s.Differences)
 	w.stats.Snapshots += int(s.SnapshotsInstalled)
 }

@@ -29,6 +29,8 @@ type truth struct {
 	term    uint64              // the latest that had a leader
 	pushed  uint64              // the highest LSN that any leader has pushed
 	lsn     uint64
+	// altered says that a fault has made a replica differ.
+	altered bool
 	leases
 }
 
@@ -43,13 +45,18 @@ type watched struct {
 	truth   *truth
 
 	commands, digest uint64
+
+	space kv.Space
+	// stray has the next save alter the state.
+	stray bool
 }
 
 func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	if p.truths[id] == nil {
 		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[uint64]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
 	}
-	w := &watched{process: p, id: id, truth: p.truths[id]}
+	w := &watched{process: p, id: id, truth: p.truths[id], space: space}
+	p.replicas[id] = w
 	if state != nil {
 		w.commands, w.digest = binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])
 		state = append([]byte(nil), state[16:]...) // Nil if it is empty, as the host would pass it.
@@ -72,6 +79,7 @@ func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
 	}
 	entries[e.GetIndex()] = digest
+	p.watchVerdicts(id, e)
 }
 
 // checkDeleted finds a replica that a start would make again, empty. It would then
@@ -87,6 +95,10 @@ func (p *process) checkDeleted(d *disk) {
 }
 
 func (w *watched) State() []byte {
+	if w.stray {
+		w.stray = false
+		w.space.Set(strayKey, []byte{1})
+	}
 	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.commands), w.digest)
 	return append(place, w.Machine.State()...)
 }

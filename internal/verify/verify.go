@@ -19,6 +19,8 @@
 //	verify.go  walking all shards, on the client's side
 //	step.go    one piece of one shard, on a node
 //	judge.go   the three steps above
+//
+// It also walks a consistency check, which compares a shard's replicas with each other, through whole shards (replicas.go).
 package verify
 
 import (

@@ -95,6 +95,7 @@ type Envelope struct {
 	//	*Envelope_GateAnswer
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
+	//	*Envelope_Checksum
 	//	*Envelope_Beat
 	//	*Envelope_PledgeStep
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -267,6 +268,15 @@ func (x *Envelope) GetSnapshotAck() *SnapshotAck {
 	return nil
 }
 
+func (x *Envelope) GetChecksum() *Checksum {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Checksum); ok {
+			return x.Checksum
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetBeat() *Beat {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_Beat); ok {
@@ -321,6 +331,10 @@ type Envelope_SnapshotAck struct {
 	SnapshotAck *SnapshotAck `protobuf:"bytes,11,opt,name=snapshot_ack,json=snapshotAck,proto3,oneof"`
 }
 
+type Envelope_Checksum struct {
+	Checksum *Checksum `protobuf:"bytes,45,opt,name=checksum,proto3,oneof"`
+}
+
 type Envelope_Beat struct {
 	Beat *Beat `protobuf:"bytes,12,opt,name=beat,proto3,oneof"`
 }
@@ -344,6 +358,8 @@ func (*Envelope_GateAnswer) isEnvelope_Body() {}
 func (*Envelope_SnapshotChunk) isEnvelope_Body() {}
 
 func (*Envelope_SnapshotAck) isEnvelope_Body() {}
+
+func (*Envelope_Checksum) isEnvelope_Body() {}
 
 func (*Envelope_Beat) isEnvelope_Body() {}
 
@@ -376,6 +392,7 @@ type Request struct {
 	//	*Request_Relay
 	//	*Request_Expect
 	//	*Request_Inspect
+	//	*Request_CheckReplicas
 	//	*Request_Repair
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -584,6 +601,15 @@ func (x *Request) GetInspect() *Inspect {
 	return nil
 }
 
+func (x *Request) GetCheckReplicas() *api.CheckReplicasRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CheckReplicas); ok {
+			return x.CheckReplicas
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRepair() *Repair {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Repair); ok {
@@ -662,6 +688,10 @@ type Request_Inspect struct {
 	Inspect *Inspect `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
 }
 
+type Request_CheckReplicas struct {
+	CheckReplicas *api.CheckReplicasRequest `protobuf:"bytes,45,opt,name=check_replicas,json=checkReplicas,proto3,oneof"`
+}
+
 type Request_Repair struct {
 	Repair *Repair `protobuf:"bytes,22,opt,name=repair,proto3,oneof"`
 }
@@ -697,6 +727,8 @@ func (*Request_Relay) isRequest_Op() {}
 func (*Request_Expect) isRequest_Op() {}
 
 func (*Request_Inspect) isRequest_Op() {}
+
+func (*Request_CheckReplicas) isRequest_Op() {}
 
 func (*Request_Repair) isRequest_Op() {}
 
@@ -773,6 +805,7 @@ type Reply struct {
 	//	*Reply_Expect
 	//	*Reply_MarkedInTerm
 	//	*Reply_Inspect
+	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
@@ -938,6 +971,15 @@ func (x *Reply) GetInspect() *InspectReply {
 	return nil
 }
 
+func (x *Reply) GetCheckReplicas() *api.CheckReplicasReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_CheckReplicas); ok {
+			return x.CheckReplicas
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetChunk() *ChunkReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Chunk); ok {
@@ -1000,6 +1042,10 @@ type Reply_Inspect struct {
 	Inspect *InspectReply `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
 }
 
+type Reply_CheckReplicas struct {
+	CheckReplicas *api.CheckReplicasReply `protobuf:"bytes,45,opt,name=check_replicas,json=checkReplicas,proto3,oneof"`
+}
+
 type Reply_Chunk struct {
 	Chunk *ChunkReply `protobuf:"bytes,31,opt,name=chunk,proto3,oneof"`
 }
@@ -1028,15 +1074,17 @@ func (*Reply_MarkedInTerm) isReply_Result() {}
 
 func (*Reply_Inspect) isReply_Result() {}
 
+func (*Reply_CheckReplicas) isReply_Result() {}
+
 func (*Reply_Chunk) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x1binternal/wire/catalog.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xbb\x06\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xf4\x06\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -1057,11 +1105,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"gateAnswer\x12G\n" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
-	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x12+\n" +
+	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
+	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12+\n" +
 	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12>\n" +
 	"\vpledge_step\x18\x0f \x01(\v2\x1b.ledgerline.wire.PledgeStepH\x00R\n" +
 	"pledgeStepB\x06\n" +
-	"\x04body\"\xcb\a\n" +
+	"\x04body\"\x99\b\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1083,12 +1132,13 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
 	"\x05relay\x18\x13 \x01(\v2\x16.ledgerline.wire.RelayH\x00R\x05relay\x121\n" +
 	"\x06expect\x18\x14 \x01(\v2\x17.ledgerline.wire.ExpectH\x00R\x06expect\x124\n" +
-	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x121\n" +
+	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
+	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repairB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xf6\x05\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xc2\x06\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -1103,7 +1153,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
 	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x12&\n" +
 	"\x0emarked_in_term\x18\t \x01(\x04H\x00R\fmarkedInTerm\x129\n" +
-	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x123\n" +
+	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
+	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
@@ -1121,47 +1172,50 @@ func file_internal_wire_envelope_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_envelope_proto_goTypes = []any{
-	(*Frame)(nil),            // 0: ledgerline.wire.Frame
-	(*Envelope)(nil),         // 1: ledgerline.wire.Envelope
-	(*Request)(nil),          // 2: ledgerline.wire.Request
-	(*Relay)(nil),            // 3: ledgerline.wire.Relay
-	(*Reply)(nil),            // 4: ledgerline.wire.Reply
-	(*Tenure)(nil),           // 5: ledgerline.wire.Tenure
-	(*RaftMessage)(nil),      // 6: ledgerline.wire.RaftMessage
-	(*Confirm)(nil),          // 7: ledgerline.wire.Confirm
-	(*GateQuery)(nil),        // 8: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),       // 9: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil),    // 10: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),      // 11: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),             // 12: ledgerline.wire.Beat
-	(*PledgeStep)(nil),       // 13: ledgerline.wire.PledgeStep
-	(*api.WriteRequest)(nil), // 14: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),   // 15: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),  // 16: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil), // 17: ledgerline.v1.QueryRequest
-	(*Read)(nil),             // 18: ledgerline.wire.Read
-	(*Fetch)(nil),            // 19: ledgerline.wire.Fetch
-	(*Feed)(nil),             // 20: ledgerline.wire.Feed
-	(*Intent)(nil),           // 21: ledgerline.wire.Intent
-	(*Chunk)(nil),            // 22: ledgerline.wire.Chunk
-	(*api.Spread)(nil),       // 23: ledgerline.v1.Spread
-	(*Sample)(nil),           // 24: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),   // 25: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),           // 26: ledgerline.wire.Expect
-	(*Inspect)(nil),          // 27: ledgerline.wire.Inspect
-	(*Repair)(nil),           // 28: ledgerline.wire.Repair
-	(*api.Error)(nil),        // 29: ledgerline.v1.Error
-	(*api.WriteReply)(nil),   // 30: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),     // 31: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),    // 32: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),   // 33: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),        // 34: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),      // 35: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),      // 36: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),     // 37: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),      // 38: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),     // 39: ledgerline.wire.InspectReply
-	(*ChunkReply)(nil),       // 40: ledgerline.wire.ChunkReply
+	(*Frame)(nil),                    // 0: ledgerline.wire.Frame
+	(*Envelope)(nil),                 // 1: ledgerline.wire.Envelope
+	(*Request)(nil),                  // 2: ledgerline.wire.Request
+	(*Relay)(nil),                    // 3: ledgerline.wire.Relay
+	(*Reply)(nil),                    // 4: ledgerline.wire.Reply
+	(*Tenure)(nil),                   // 5: ledgerline.wire.Tenure
+	(*RaftMessage)(nil),              // 6: ledgerline.wire.RaftMessage
+	(*Confirm)(nil),                  // 7: ledgerline.wire.Confirm
+	(*GateQuery)(nil),                // 8: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),               // 9: ledgerline.wire.GateAnswer
+	(*SnapshotChunk)(nil),            // 10: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),              // 11: ledgerline.wire.SnapshotAck
+	(*Checksum)(nil),                 // 12: ledgerline.wire.Checksum
+	(*Beat)(nil),                     // 13: ledgerline.wire.Beat
+	(*PledgeStep)(nil),               // 14: ledgerline.wire.PledgeStep
+	(*api.WriteRequest)(nil),         // 15: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 16: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 17: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 18: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 19: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 20: ledgerline.wire.Fetch
+	(*Feed)(nil),                     // 21: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 22: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 23: ledgerline.wire.Chunk
+	(*api.Spread)(nil),               // 24: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 25: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 26: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 27: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 28: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 29: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 30: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 31: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 32: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 33: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 34: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 35: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 36: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),              // 37: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 38: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 39: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 40: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 41: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 42: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 43: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1174,44 +1228,47 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	9,  // 7: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
 	10, // 8: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
 	11, // 9: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	12, // 10: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
-	13, // 11: ledgerline.wire.Envelope.pledge_step:type_name -> ledgerline.wire.PledgeStep
-	14, // 12: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	15, // 13: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	16, // 14: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	17, // 15: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	18, // 16: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	19, // 17: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	20, // 18: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	21, // 19: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	22, // 20: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	17, // 21: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	23, // 22: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	24, // 23: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	25, // 24: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	3,  // 25: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	26, // 26: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	27, // 27: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	28, // 28: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	17, // 29: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	29, // 30: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	30, // 31: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	31, // 32: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	32, // 33: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	33, // 34: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	34, // 35: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	20, // 36: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	35, // 37: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	36, // 38: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	37, // 39: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	38, // 40: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	39, // 41: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	40, // 42: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	12, // 10: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
+	13, // 11: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
+	14, // 12: ledgerline.wire.Envelope.pledge_step:type_name -> ledgerline.wire.PledgeStep
+	15, // 13: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	16, // 14: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	17, // 15: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	18, // 16: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	19, // 17: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	20, // 18: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	21, // 19: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	22, // 20: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	23, // 21: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	18, // 22: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	24, // 23: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	25, // 24: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	26, // 25: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	3,  // 26: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	27, // 27: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	28, // 28: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	29, // 29: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	30, // 30: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	18, // 31: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	31, // 32: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	32, // 33: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	33, // 34: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	34, // 35: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	35, // 36: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	36, // 37: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	21, // 38: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	37, // 39: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	38, // 40: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	39, // 41: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	40, // 42: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	41, // 43: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	42, // 44: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	43, // 45: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1220,6 +1277,7 @@ func file_internal_wire_envelope_proto_init() {
 		return
 	}
 	file_internal_wire_catalog_proto_init()
+	file_internal_wire_consistency_proto_init()
 	file_internal_wire_index_proto_init()
 	file_internal_wire_replica_proto_init()
 	file_internal_wire_verify_proto_init()
@@ -1232,6 +1290,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_GateAnswer)(nil),
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
+		(*Envelope_Checksum)(nil),
 		(*Envelope_Beat)(nil),
 		(*Envelope_PledgeStep)(nil),
 	}
@@ -1252,6 +1311,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Relay)(nil),
 		(*Request_Expect)(nil),
 		(*Request_Inspect)(nil),
+		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[4].OneofWrappers = []any{
@@ -1267,6 +1327,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Expect)(nil),
 		(*Reply_MarkedInTerm)(nil),
 		(*Reply_Inspect)(nil),
+		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
 	}
 	type x struct{}

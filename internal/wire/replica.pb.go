@@ -540,7 +540,10 @@ type Applied struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Group *Group                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// What the state machine keeps in memory.
-	State         []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// What consistency checks have found, and the key below which all voters have agreed since the last one ended.
+	Consistency   *api.Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	CheckCursor   []byte           `protobuf:"bytes,13,opt,name=check_cursor,json=checkCursor,proto3" json:"check_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +602,20 @@ func (x *Applied) GetGroup() *Group {
 func (x *Applied) GetState() []byte {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *Applied) GetConsistency() *api.Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *Applied) GetCheckCursor() []byte {
+	if x != nil {
+		return x.CheckCursor
 	}
 	return nil
 }
@@ -1341,7 +1358,7 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\"\xab\x02\n" +
+	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"\xab\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1378,12 +1395,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\"i\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
-	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"w\n" +
+	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"\xd8\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xfc\x01\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
+	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xfc\x01\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1470,25 +1489,26 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(PledgeStep_Kind)(0),  // 0: ledgerline.wire.PledgeStep.Kind
-	(*RaftMessage)(nil),   // 1: ledgerline.wire.RaftMessage
-	(*RaftEntry)(nil),     // 2: ledgerline.wire.RaftEntry
-	(*Confirm)(nil),       // 3: ledgerline.wire.Confirm
-	(*Tenure)(nil),        // 4: ledgerline.wire.Tenure
-	(*Group)(nil),         // 5: ledgerline.wire.Group
-	(*GroupChange)(nil),   // 6: ledgerline.wire.GroupChange
-	(*Applied)(nil),       // 7: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),   // 8: ledgerline.wire.ReplicaMeta
-	(*NodeMeta)(nil),      // 9: ledgerline.wire.NodeMeta
-	(*GateQuery)(nil),     // 10: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),    // 11: ledgerline.wire.GateAnswer
-	(*Pledge)(nil),        // 12: ledgerline.wire.Pledge
-	(*PledgeStep)(nil),    // 13: ledgerline.wire.PledgeStep
-	(*SnapshotChunk)(nil), // 14: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),   // 15: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),          // 16: ledgerline.wire.Beat
-	(*api.Member)(nil),    // 17: ledgerline.v1.Member
-	(api.Shard_Kind)(0),   // 18: ledgerline.v1.Shard.Kind
+	(PledgeStep_Kind)(0),    // 0: ledgerline.wire.PledgeStep.Kind
+	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
+	(*RaftEntry)(nil),       // 2: ledgerline.wire.RaftEntry
+	(*Confirm)(nil),         // 3: ledgerline.wire.Confirm
+	(*Tenure)(nil),          // 4: ledgerline.wire.Tenure
+	(*Group)(nil),           // 5: ledgerline.wire.Group
+	(*GroupChange)(nil),     // 6: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 7: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
+	(*NodeMeta)(nil),        // 9: ledgerline.wire.NodeMeta
+	(*GateQuery)(nil),       // 10: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),      // 11: ledgerline.wire.GateAnswer
+	(*Pledge)(nil),          // 12: ledgerline.wire.Pledge
+	(*PledgeStep)(nil),      // 13: ledgerline.wire.PledgeStep
+	(*SnapshotChunk)(nil),   // 14: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),     // 15: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),            // 16: ledgerline.wire.Beat
+	(*api.Member)(nil),      // 17: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 18: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 19: ledgerline.v1.Shard.Kind
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
@@ -1497,19 +1517,20 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	17, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
 	17, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	5,  // 5: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	18, // 6: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 7: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	5,  // 8: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 9: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	12, // 10: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
-	11, // 11: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
-	0,  // 12: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
-	12, // 13: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 6: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	19, // 7: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	5,  // 8: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	5,  // 9: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 10: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	12, // 11: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
+	11, // 12: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
+	0,  // 13: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
+	12, // 14: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

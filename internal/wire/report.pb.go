@@ -36,9 +36,10 @@ type Report struct {
 	HealthyReplicas uint32 `protobuf:"varint,4,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
 	// The shard's log has made its members exactly those that were not leaving
 	// in the Shard object of this version, all as voters. Otherwise 0.
-	SettledVersion uint64       `protobuf:"varint,5,opt,name=settled_version,json=settledVersion,proto3" json:"settled_version,omitempty"`
-	Base           *BaseReport  `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
-	Index          *IndexReport `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
+	SettledVersion uint64           `protobuf:"varint,5,opt,name=settled_version,json=settledVersion,proto3" json:"settled_version,omitempty"`
+	Base           *BaseReport      `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	Index          *IndexReport     `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
+	Consistency    *api.Consistency `protobuf:"bytes,15,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The leaving members that the shard's log has removed, or will never add.
 	Removed       []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -120,6 +121,13 @@ func (x *Report) GetBase() *BaseReport {
 func (x *Report) GetIndex() *IndexReport {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *Report) GetConsistency() *api.Consistency {
+	if x != nil {
+		return x.Consistency
 	}
 	return nil
 }
@@ -389,7 +397,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\"\xa6\x02\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"\xe4\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -398,7 +406,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x10healthy_replicas\x18\x04 \x01(\rR\x0fhealthyReplicas\x12'\n" +
 	"\x0fsettled_version\x18\x05 \x01(\x04R\x0esettledVersion\x12/\n" +
 	"\x04base\x18\x06 \x01(\v2\x1b.ledgerline.wire.BaseReportR\x04base\x122\n" +
-	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12\x18\n" +
+	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12<\n" +
+	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\aremoved\x18\b \x03(\x04R\aremoved\"\xaf\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
@@ -444,22 +453,24 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*BaseReport)(nil),      // 1: ledgerline.wire.BaseReport
 	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
 	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
-	(*api.Unindexable)(nil), // 4: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 5: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 6: ledgerline.v1.Spread
+	(*api.Consistency)(nil), // 4: ledgerline.v1.Consistency
+	(*api.Unindexable)(nil), // 5: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 6: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1, // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
 	3, // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
-	2, // 2: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	4, // 3: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	5, // 4: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	6, // 5: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
+	2, // 3: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
+	5, // 4: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	6, // 5: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	7, // 6: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

@@ -102,6 +102,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 	scans := map[string]*history.Op{w.Accounts: auditor.Scan(w.Accounts, 1000), w.Orders: auditor.Scan(w.Orders, 1000)}
 	var work errgroup.Group
 	work.SetLimit(auditors)
+	work.Go(func() error { return w.auditReplicas(ctx) })
 	for _, x := range indexes {
 		for n, match := range values(x.Index.Definition, scans[x.Table].Rows) {
 			own := *auditor

@@ -63,6 +63,8 @@ type Workload struct {
 	serial    atomic.Int64
 	abandoned atomic.Int64
 	recent    recent
+	// altered holds the shards that are expected to have a replica that differs.
+	altered sync.Map
 	// building is the index that is being built, or has just been.
 	building atomic.Pointer[history.Index]
 }

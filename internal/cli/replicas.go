@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/progress"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/verify"
+)
+
+func replicasCommand() *cobra.Command {
+	return group("replicas", "Compare the replicas of shards", replicasVerifyCommand())
+}
+
+// replicasReport is what `replicas verify` found. It lists only the shards that are not known to be alike.
+type replicasReport struct {
+	Shards   int            `json:"shards"`
+	Bytes    uint64         `json:"bytes"`
+	Findings []shardFinding `json:"findings"`
+}
+
+type shardFinding struct {
+	Shard      uint32   `json:"shard"`
+	Differing  []string `json:"differing"`
+	NoMajority bool     `json:"no_majority"`
+	Absent     []string `json:"absent"`
+}
+
+func replicasVerifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify [TABLE]",
+		Short: "Check now that every replica holds the same state as the others",
+		Long: `Has the replicas of each shard compare checksums while reads and writes go on: those of
+a table and its indexes, or of the whole cluster. The cluster also does this by itself, once
+in each --check-interval. A replica that differs from the majority stops answering and is
+rebuilt. The exit code is 1 if any differed, or could not be compared.`,
+		Example: "  ledgerline replicas verify\n  ledgerline replicas verify orders\n  ledgerline replicas verify --shard 17",
+		Args:    argsFrom(0, 1),
+	}
+	only := cmd.Flags().Uint32("shard", 0, "check this shard alone")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		view := r.view(ctx)
+		var shards []uint32
+		for _, s := range view.Shards() {
+			if (len(args) == 0 || s.Table != 0 && s.Table == view.TableNamed(args[0]).GetId()) && cmp.Or(*only, s.Id) == s.Id {
+				shards = append(shards, s.Id)
+			}
+		}
+		if len(shards) == 0 {
+			return errors.New("there is no such table or shard; `ledgerline status --shards` lists them")
+		}
+		c, failure := r.compare(ctx, view, shards)
+		if err := cmp.Or(r.show(c, func() { r.replicasReport(c) }), failure); err != nil || len(c.Findings) == 0 {
+			return err
+		}
+		return fmt.Errorf("the replicas of %d of the shards are not known to be alike", len(c.Findings))
+	})
+}
+
+func (r *remote) compare(ctx context.Context, view *topology.View, shards []uint32) (c replicasReport, err error) {
+	named := func(nodes []uint32) (names []string) {
+		for _, id := range nodes {
+			names = append(names, cmp.Or(view.Node(id).GetName(), fmt.Sprint(id)))
+		}
+		return names
+	}
+	bar := progress.New(r.notes, "Comparing replicas", "shards")
+	defer bar.Clear()
+	err = verify.Replicas(ctx, r.CheckReplicas, shards, func(shard uint32, sum *api.CheckReplicasReply) {
+		c.Shards++
+		c.Bytes += sum.Bytes
+		if sum.Differs() || len(sum.Absent) > 0 {
+			c.Findings = append(c.Findings, shardFinding{shard, named(sum.Differing), sum.NoMajority, named(sum.Absent)})
+		}
+		bar.Set(int64(c.Shards), int64(len(shards)))
+	})
+	slices.SortFunc(c.Findings, func(a, b shardFinding) int { return cmp.Compare(a.Shard, b.Shard) })
+	return c, err
+}
+
+func (p printer) replicasReport(c replicasReport) {
+	for _, f := range c.Findings {
+		if len(f.Differing) > 0 {
+			p.say("Shard %d: the replica on %s differs from the majority, and is being rebuilt.", f.Shard, list(f.Differing))
+		}
+		if f.NoMajority {
+			p.say("Shard %d: the replicas differ and no majority agrees, so none is rebuilt.", f.Shard)
+		}
+		if len(f.Absent) > 0 {
+			p.say("Shard %d: the replica on %s is down or behind, and was not wholly compared.", f.Shard, list(f.Absent))
+		}
+	}
+	p.say("Checked %s in %d shards, of which %d are alike on all replicas.", humanize.Bytes(c.Bytes), c.Shards, c.Shards-len(c.Findings))
+}

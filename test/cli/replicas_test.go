@@ -1,0 +1,95 @@
+package cli_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// eventually runs a command until it succeeds with an output that matches, and returns the pattern's last group.
+func (s shell) eventually(line, want string) string {
+	s.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		out, err := s.command(line).CombinedOutput()
+		if match := regexp.MustCompile("(?s)" + want).FindSubmatch(out); err == nil && match != nil {
+			return string(match[len(match)-1])
+		}
+	}
+	return s.ok(line, want)
+}
+
+// rewrite changes text in a node's records behind its back, in a way that the engine's own checksums cover.
+func rewrite(t *testing.T, cluster *local.Cluster, i int, from, to string) {
+	cluster.Terminate(i)
+	engine, err := pebblekv.Open(pebblekv.Config{Dir: filepath.Join(cluster.Nodes()[i].Dir, "data"), MemoryBytes: 32 << 20, Fatal: func(err error) { panic(err) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	changed := 0
+	for _, id := range engine.Spaces() {
+		space := engine.Space(id)
+		space.Committed().Scan(nil, nil, false, func(key, value []byte) bool {
+			if bytes.Contains(value, []byte(from)) {
+				space.Set(key, bytes.ReplaceAll(value, []byte(from), []byte(to)))
+				changed++
+			}
+			return true
+		})
+		space.Commit()
+		space.Close()
+	}
+	engine.Flush()
+	if err := engine.Close(); err != nil || changed == 0 {
+		t.Fatalf("changed %d values: %v", changed, err)
+	}
+	if err := cluster.Restart(i); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALeaderThatDiffersIsRebuilt(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{})
+	s := newShell(t, cluster)
+	s.ok("table create notes --shards 1", ``)
+	s.ok("put notes id=1 title=genuine", ``)
+	s.eventually("replicas verify", `in 2 shards, of which 2 are alike`) // It also has every replica save its state.
+	leader := s.eventually("status --shards --check", `notes +(n\d) `)
+	number, _ := strconv.Atoi(leader[1:])
+
+	rewrite(t, cluster, number-1, "genuine", "altered")
+	s.eventually("get notes id=1", `altered`)
+	s.eventually("status --check", ``)
+	s.fails("replicas verify notes", `the replica on `+leader+` differs from the majority`)
+	s.ok("get notes id=1", `genuine`)
+	s.eventually("status --shards --check", `notes +`+leader+` .*has differed: 1.*All is well`)
+	s.ok("get notes id=1", `genuine`)
+	s.eventually("replicas verify --json", `"findings":\[\]`)
+
+	// With three different states nobody is rebuilt.
+	rewrite(t, cluster, 0, "genuine", "first..")
+	s.eventually("status --check", ``)
+	rewrite(t, cluster, 1, "genuine", "second.")
+	s.eventually("status --check", ``)
+	s.fails("replicas verify notes", `no majority agrees`)
+	s.eventually("status", `The replicas of shard 2 differ, and no majority agrees`)
+}
+
+func TestRoutineChecksFindAndMendADifferenceUnaided(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Args: func(int) []string { return []string{"--check-interval", "2s"} }})
+	s := newShell(t, cluster)
+	s.ok("table create notes --shards 1", ``)
+	s.ok("put notes id=1 title=genuine", ``)
+	s.eventually("replicas verify", ``)
+	rewrite(t, cluster, 2, "genuine", "altered")
+	s.eventually("status --shards --check", `has differed: 1.*All is well`)
+	s.ok("get notes id=1", `genuine`)
+}

@@ -76,8 +76,9 @@ type call struct {
 }
 
 type try struct {
-	link *link
-	id   uint64
+	link  *link
+	id    uint64
+	retry bool
 }
 
 var idleCalls = sync.Pool{New: func() any {
@@ -254,7 +255,7 @@ func (k *call) send(link *link, detour bool, now time.Time) error {
 	}
 	id, err := link.send(&k.request, k.events, now)
 	if err == nil {
-		k.tries = append(k.tries, try{link, id})
+		k.tries = append(k.tries, try{link, id, k.request.Write.GetRetry()})
 	}
 	return err
 }

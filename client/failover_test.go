@@ -294,3 +294,19 @@ func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstTrysAnswerDoesNotEndAWriteWhoseRetryIsStillOut(t *testing.T) {
+	f := newFake(t)
+	c := f.dial(patient)
+	for id, ends := range map[string]bool{"the caller's own": false, string(NewRequestID()): true} {
+		k := c.newCall()
+		k.request.Write, k.route = &api.WriteRequest{RequestId: []byte(id)}, c.route(c.view().Shard(2))
+		k.tries = append(k.tries, try{link: c.link(1)}, try{link: c.link(2), retry: true})
+		if reply, _ := k.settle(event{link: c.link(1), reply: &api.DirectReply{}}); (reply != nil) != ends {
+			t.Errorf("under id %q the call got %v", id, reply)
+		}
+		if reply, _ := k.settle(event{link: c.link(2), reply: &api.DirectReply{}}); reply == nil {
+			t.Errorf("under id %q the retry's answer did not end the call", id)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -84,10 +83,8 @@ func recordShard(table *api.Table, key []byte) target {
 	return target{shard: schema.RecordShard(table, key)}
 }
 
-// NewRequestID returns an id for a write: 0xFF, the time in microseconds, and
-// eight random bytes. Any id will do, but ids that rise with time, and sort above
-// all text, are the cheapest for a shard to tell from those that it has seen.
+// NewRequestID returns a timestamped id for a write. Any id will do, but these
+// are the cheapest for a shard, and the only ones whose retries are safe however late they come.
 func NewRequestID() []byte {
-	id := binary.BigEndian.AppendUint64(make([]byte, 0, 16), 0xFF<<56|uint64(time.Now().UnixMicro()))
-	return binary.BigEndian.AppendUint64(id, rand.Uint64())
+	return schema.TimestampedID(uint64(time.Now().UnixMicro()), rand.Uint64())
 }

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/schema"
 )
 
 // settle takes in the end of a try. It returns the call's answer if that is one.
 func (k *call) settle(e event) (*api.DirectReply, *api.Error) {
 	at := k.tryAt(e.link.node)
+	retry := k.tries[at].retry
 	k.tries = slices.Delete(k.tries, at, at+1)
 	if e.lost != nil {
 		k.inDoubt = k.inDoubt || e.received
@@ -32,6 +34,10 @@ func (k *call) settle(e event) (*api.DirectReply, *api.Error) {
 			k.route.revise(belief, e.link.node)
 		}
 	}
+	if err == nil && !retry && k.needsTombstone() {
+		k.inDoubt = true
+		return nil, nil
+	}
 	if err == nil {
 		return e.reply, nil
 	}
@@ -41,6 +47,17 @@ func (k *call) settle(e event) (*api.DirectReply, *api.Error) {
 	k.setback = err
 	k.rest(time.Now(), time.Duration(err.RetryAfterMs)*time.Millisecond)
 	return nil, nil
+}
+
+// needsTombstone reports whether a write whose first try has succeeded must still
+// have a retry answered. Another retry may be held up somewhere until the result has
+// expired, and unless its id is timestamped only a tombstone can stop it then.
+func (k *call) needsTombstone() bool {
+	if k.request.Write == nil || !k.uncertain() {
+		return false
+	}
+	_, timestamped := schema.Timestamp(schema.CanonicalID(k.request.Write.RequestId))
+	return !timestamped
 }
 
 // final reports whether an error ends the call.

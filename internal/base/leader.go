@@ -32,10 +32,11 @@ type leader struct {
 
 	scanners           map[uint32]*scanner // by build
 	defining, trimming bool
+	droppingTombstones bool
 	// Requests that came before the table's definition.
-	early         []*shard.Request
-	trimAt, ageAt time.Duration
-	command       []byte // scratch
+	early          []*shard.Request
+	trimAt, agedAt time.Duration
+	command        []byte // scratch
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
@@ -43,7 +44,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		machine: m, term: term, electedAt: term.Now(), records: recent.New(m.options.CacheBytes),
 		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
 		widths: map[uint32]map[string]uint32{}, scanners: map[uint32]*scanner{},
-		ageAt: term.Now() + time.Minute,
+		agedAt: term.Now(),
 	}
 	l.scheduleTrim()
 	l.followCatalog()
@@ -90,16 +91,12 @@ func (l *leader) Tick() {
 	l.followCatalog()
 	l.startScans()
 	l.trimLog(now)
-	if l.results() == 0 {
-		l.ageAt = now + time.Minute
-	} else if now >= l.ageAt {
-		l.ageAt = now + time.Minute
-		l.propose(&wire.BaseCommand{Age: true}, nil)
-	}
+	l.expireResults(now)
 }
 
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), Results: l.results()}
+	r.Base.Tombstones = l.state.Tombstones.Permanent
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})
 	}

@@ -12,6 +12,7 @@
 //
 //	machine.go, changelog.go, results.go   the replicated state
 //	checksum.go  the form in which replicas compare it
+//	tombstones.go, spans.go   what keeps a late try from taking effect twice
 //	leader.go    reads, and upkeep
 //	records.go   the records that the leader last used, in memory
 //	write.go     a write, from latch to commit
@@ -29,6 +30,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
@@ -44,6 +46,9 @@ const (
 	tablePrefix  = 'd' // → api.Table
 	resultPrefix = 'i' // + epoch + request → wire.Result
 	recordPrefix = 'r' // + key → wire.Stored
+
+	timestampedPrefix = 't' // + a request with a timestamped id → its tombstone, a wire.Result
+	tombstonePrefix   = 'u' // + any other request → the same
 )
 
 // Options may be left zero.
@@ -54,6 +59,10 @@ type Options struct {
 	ChunkRows int
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes recent.Size
+	// Retention is how long a result is kept at least.
+	Retention time.Duration
+	// MaxTombstones is how many tombstones of timestamped ids are made between two drops.
+	MaxTombstones uint64
 }
 
 type machine struct {
@@ -94,7 +103,9 @@ type build struct {
 func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
-	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastEffect: map[uint32]uint64{}}
+	options.Retention = cmp.Or(options.Retention, defaultRetention)
+	options.MaxTombstones = cmp.Or(options.MaxTombstones, defaultMaxTombstones)
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastEffect: map[uint32]uint64{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
@@ -136,6 +147,10 @@ func (m *machine) Apply(data []byte) any {
 		m.trim(c.Trim)
 	case c.Age:
 		m.ageResults()
+	case c.Tombstone != nil:
+		m.keepTombstone(c.Tombstone.Request, c.Tombstone.Result)
+	case c.DropTombstones:
+		m.dropTombstones()
 	}
 	return nil
 }
@@ -167,7 +182,7 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	m.appendChange(c)
 	if len(c.Request) > 0 {
-		m.keepResult(c.Request, m.resultOf(c))
+		m.keepResult(c)
 	}
 	return true
 }

@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -11,8 +12,12 @@ import (
 // The result of each write is kept under its request id for at least ten
 // minutes. Results are grouped in epochs, so that expiry is one range delete.
 // Time is counted in logged minutes, each of which a leader has really waited,
-// so no jump of a clock can shorten it.
+// so no jump of a clock can shorten it. Tests shorten the minute.
 const (
+	defaultRetention = minutesKept * time.Minute
+	minutesKept      = (epochsKept - 1) * epochMinutes
+	keyHashBytes     = 8
+
 	epochMinutes = 5
 	epochsKept   = 3 // the one being filled, and two full ones
 )
@@ -22,12 +27,13 @@ func requestOf(id, key []byte) []byte {
 	if len(id) == 0 {
 		return nil
 	}
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(id)+8), id...), schema.Hash(key))
+	id = schema.CanonicalID(id)
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(id)+keyHashBytes), id...), schema.Hash(key))
 }
 
 // resultOf returns the result of the commit that was just applied. It is valid until the next call.
 func (m *machine) resultOf(c *wire.Commit) *wire.Result {
-	m.outcome = wire.Result{Version: m.state.Lsn, Refusal: c.Refusal}
+	m.outcome = wire.Result{Version: m.state.Lsn, Refusal: c.Refusal, Fingerprint: c.Fingerprint}
 	if c.ReturnRecord {
 		m.outcome.Record = c.Record
 	}
@@ -38,7 +44,8 @@ func resultKey(dst []byte, epoch uint64, request []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(dst, resultPrefix), uint32(epoch)), request...)
 }
 
-func (m *machine) keepResult(request []byte, result *wire.Result) {
+func (m *machine) keepResult(c *wire.Commit) {
+	request, result := c.Request, m.resultOf(c)
 	if len(m.state.Epochs) == 0 {
 		m.state.Epochs = []*wire.Epoch{{}}
 	}
@@ -49,6 +56,12 @@ func (m *machine) keepResult(request []byte, result *wire.Result) {
 	epoch.Results++
 	m.key = resultKey(m.key[:0], epoch.Number, request)
 	m.set(m.key, result)
+	if c.Retry || c.FutureId {
+		m.keepTombstone(request, result)
+	}
+	if micros, ok := timestampOf(request); ok && !c.FutureId {
+		epoch.Spans = addSpan(epoch.Spans, micros, micros)
+	}
 }
 
 // result returns what an earlier try came to, or nil. Our clients' ids rise
@@ -59,13 +72,21 @@ func (m *machine) result(request []byte) *wire.Result {
 			continue
 		}
 		m.key = resultKey(m.key[:0], epoch.Number, request)
-		if stored := m.space.Get(m.key); stored != nil {
-			result := &wire.Result{}
-			wire.MustDecode(result, stored)
+		if result := m.readResult(m.key); result != nil {
 			return result
 		}
 	}
-	return nil
+	return m.tombstone(request)
+}
+
+func (m *machine) readResult(key []byte) *wire.Result {
+	stored := m.space.Get(key)
+	if stored == nil {
+		return nil
+	}
+	result := &wire.Result{}
+	wire.MustDecode(result, bytes.Clone(stored))
+	return result
 }
 
 func (m *machine) results() (kept uint64) {
@@ -73,6 +94,21 @@ func (m *machine) results() (kept uint64) {
 		kept += epoch.Results
 	}
 	return kept
+}
+
+// expireResults logs each minute that passes while there are results.
+func (l *leader) expireResults(now time.Duration) {
+	switch {
+	case l.results() == 0:
+		l.agedAt = now
+	case now >= l.agedAt+l.options.Retention/minutesKept:
+		l.agedAt = now
+		l.propose(&wire.BaseCommand{Age: true}, nil)
+	}
+	if !l.droppingTombstones && l.state.Tombstones.SinceDrop >= l.options.MaxTombstones {
+		l.droppingTombstones = true
+		l.propose(&wire.BaseCommand{DropTombstones: true}, func(any) { l.droppingTombstones = false })
+	}
 }
 
 func (m *machine) ageResults() {
@@ -83,6 +119,9 @@ func (m *machine) ageResults() {
 	}
 	if epochs = append(epochs, &wire.Epoch{Number: newest.Number + 1}); len(epochs) > epochsKept {
 		m.space.DeleteRange(resultKey(nil, epochs[0].Number, nil), resultKey(nil, epochs[1].Number, nil))
+		for _, s := range epochs[0].Spans {
+			m.state.Expired = addSpan(m.state.Expired, s.First, s.Last)
+		}
 		epochs = epochs[1:]
 	}
 	m.state.Epochs = epochs

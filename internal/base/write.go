@@ -89,7 +89,10 @@ func (l *leader) begin(w *write) bool {
 	}
 	request := requestOf(w.RequestId, w.key)
 	if result := l.result(request); result != nil {
-		l.answer(w, result)
+		return l.repeat(w, request, result)
+	}
+	if err := l.tooLate(request, w.Retry); err != nil {
+		w.req.Fail(err)
 		return false
 	}
 	if l.table.Dropping {
@@ -97,6 +100,7 @@ func (l *leader) begin(w *write) bool {
 		return false
 	}
 	w.commit = &wire.Commit{Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version}
+	w.commit.Fingerprint, w.commit.Retry, w.commit.FutureId = schema.Fingerprint(w.WriteRequest), w.Retry, l.fromTheFuture(request)
 	w.claims, w.leaves, w.intended, w.covers = nil, nil, nil, nil
 	refusal := l.evaluate(w)
 	if refusal != nil && !w.mustLog() {
@@ -213,7 +217,7 @@ func (l *leader) abort(w *write, why *api.Error) {
 		c.Effects = append(c.Effects, &wire.Effect{Shard: e.Shard, Op: wire.Effect_RELEASE, Key: e.Key, RecordAt: e.RecordAt})
 	}
 	if w.mustLog() && final(why) {
-		c.Request = w.commit.Request
+		c.Request, c.Fingerprint, c.Retry, c.FutureId = w.commit.Request, w.commit.Fingerprint, true, w.commit.FutureId
 	}
 	w.commit = c
 	l.decide(w)

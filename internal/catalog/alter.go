@@ -45,8 +45,12 @@ func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
 	l.awaitOrExplain(r, obstacle, func() {
 		e := l.edit()
 		outcome := earlier()
+		fingerprint := schema.AlterFingerprint(req)
+		if outcome != nil && outcome.Fingerprint != fingerprint {
+			outcome = &wire.AlterOutcome{Code: uint32(api.Error_INVALID), Message: "the request id has been used for a different change; give each change an id of its own"}
+		}
 		if outcome == nil {
-			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId()}
+			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId(), Fingerprint: fingerprint}
 			err := l.decide(e, req, outcome)
 			outcome.Code, outcome.Message = uint32(err.GetCode()), err.GetMessage()
 			if outcome.RequestId != 0 {

@@ -147,9 +147,10 @@ func History(h *history.History, options Options) *Report {
 
 // sortOut hands each operation to the records and the index that it is about.
 func (c *checker) sortOut() {
+	reused := reusedIDs(c.ops)
 	for _, op := range c.ops {
 		t, x := c.table(op.Table), c.index(op.Table, op.Index)
-		if fault := malformed(op, t, x); fault != "" {
+		if fault := malformed(op, t, x, reused[op.RequestID]); fault != "" {
 			c.violate(Contract, op, "%s", fault)
 			continue
 		}
@@ -160,7 +161,7 @@ func (c *checker) sortOut() {
 	}
 }
 
-func malformed(op *history.Op, t *table, x *index) string {
+func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 	switch op.Failure {
 	case "", history.Overloaded, history.Unavailable, history.Unknown:
 	case history.Duplicate, history.ConditionFailed:
@@ -178,6 +179,10 @@ func malformed(op *history.Op, t *table, x *index) string {
 	case history.NotFound:
 		if !op.Answered() && (x == nil || !x.Online) {
 			return "the table and its indexes exist"
+		}
+	case history.Invalid:
+		if !reusedID {
+			return "a valid request must not get this error"
 		}
 	default:
 		return "a valid request must not get this error"

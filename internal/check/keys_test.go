@@ -17,6 +17,18 @@ func TestKeys(t *testing.T) {
 			s.get(3, 4, 1).row(a, 1)
 			s.get(5, 6, 1).row(b, 5)
 		}},
+		{"a different write under a used id is refused", "", func(s *script) {
+			s.put(0, 1, a).try(false).ok(1)
+			s.put(2, 3, b).try(false).fails(history.Invalid)
+		}},
+		{"a different write under a used id passes for the first", P1, func(s *script) {
+			s.put(0, 1, a).try(false).ok(1)
+			s.put(2, 3, b).try(false).ok(1)
+		}},
+		{"a retry is taken for a different write", Contract, func(s *script) {
+			s.put(0, 1, a).try(false).ok(1)
+			s.put(2, 3, a).try(true).fails(history.Invalid)
+		}},
 		{"a read goes back", P1, func(s *script) {
 			s.put(0, 1, a).ok(1)
 			s.put(2, 9, b).ok(5)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -115,6 +116,25 @@ func outcome(write *history.Op, old history.Record) (history.Record, bool) {
 	return updated, true
 }
 
+// content is the same for the tries of one write. A different write under the same
+// request id is no try of it, and must not get its answer.
+func content(write *history.Op) string { return fmt.Sprint(write.Kind, write.Fields, write.Remove) }
+
+// reusedIDs returns the request ids under which different writes were sent.
+func reusedIDs(ops []*history.Op) map[string]bool {
+	first, reused := map[string]*history.Op{}, map[string]bool{}
+	for _, op := range ops {
+		switch earlier := first[op.RequestID]; {
+		case op.RequestID == "":
+		case earlier == nil:
+			first[op.RequestID] = op
+		case content(earlier) != content(op):
+			reused[op.RequestID] = true
+		}
+	}
+	return reused
+}
+
 // joinTries makes one write of the tries under each request id. It began with
 // the first try that may have taken effect, and ended with the first final answer.
 func (c *checker) joinTries(l *life) {
@@ -125,11 +145,12 @@ func (c *checker) joinTries(l *life) {
 			l.refused = append(l.refused, try) // It speaks only of itself.
 			continue
 		}
-		w := byID[try.RequestID]
+		id := try.RequestID + " " + content(try)
+		w := byID[id]
 		switch {
 		case w == nil || try.RequestID == "":
 			first := *try
-			byID[try.RequestID] = &first
+			byID[id] = &first
 			writes = append(writes, &first)
 		case try.Failure == history.Unknown:
 		case w.Failure == history.Unknown:

@@ -82,6 +82,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
 	f.Var((*byteSize)(&cfg.ChangeLogBytes), "change-log-limit", "the most change log that a base shard keeps; an index that is further behind is rebuilt (default 256MB)")
+	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m)")
 	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (0: the default)")
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (0: the default)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")

@@ -28,6 +28,7 @@ type Failure string
 
 // The failures that the checkers tell apart.
 const (
+	Invalid         Failure = "invalid"
 	NotFound        Failure = "not_found"
 	Duplicate       Failure = "duplicate"
 	ConditionFailed Failure = "condition_failed"

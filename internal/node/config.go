@@ -51,6 +51,8 @@ type Config struct {
 	HotReads int
 	// ChangeLogBytes bounds each base shard's change log.
 	ChangeLogBytes int64
+	// RequestRetention is how long a write's result is kept under its request id.
+	RequestRetention time.Duration
 
 	Log *slog.Logger
 	// Fatal is told when the disk fails, is full or is corrupt. It must not return.
@@ -67,7 +69,7 @@ func (c *Config) check() error {
 		return errors.New("--lanes must be at least 1")
 	case c.MemoryBytes < budget.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", budget.MinMemory>>20)
-	case c.LogRetainBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0:
+	case c.LogRetainBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}
 	for _, address := range c.Peers {

@@ -146,7 +146,7 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	case api.Shard_CATALOG:
 		return catalog.Open(space, state, catalog.Options{AwayAfter: n.AwayAfter})
 	case api.Shard_BASE:
-		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, CacheBytes: n.cacheBytes})
+		return base.Open(id, space, state, base.Options{MaxLogBytes: n.ChangeLogBytes, Retention: n.RequestRetention, CacheBytes: n.cacheBytes})
 	case api.Shard_INDEX:
 		return index.Open(id, space, state, index.Options{
 			MaxChangesPerSecond: n.IndexRateLimit, HotRate: n.HotRate, HotReads: n.HotReads,

@@ -139,14 +139,9 @@ func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
 	var try func(left int)
 	try = func(left int) {
 		c.call(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, func(call history.Call, reply *wire.Reply, err error) {
-			refusal := asRefusal(err)
-			if refusal != nil && req.Retry && !refusal.Logged {
-				err = errNoReply // It says nothing of the earlier tries.
-			}
-			op := history.Write(call, req, reply.GetWrite(), err)
-			c.record(op)
+			op, hopeless := c.recordTry(call, req, reply.GetWrite(), err)
 			// Now and then a client loses a good answer, and asks again.
-			if again := op.Failure == history.Unknown || err == nil && c.chance(3); !again || left == 0 {
+			if again := op.Failure == history.Unknown || err == nil && c.chance(3); !again || hopeless || left == 0 {
 				done(reply.GetWrite())
 				return
 			}

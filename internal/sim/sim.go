@@ -139,6 +139,9 @@ type settings struct {
 	courierAbove int
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
 	checks replica.CheckOptions
+	// With a short retention, results expire and tombstones are dropped while tries are held up.
+	retention     time.Duration
+	maxTombstones uint64
 }
 
 // Run plays the schedule of a seed.
@@ -160,6 +163,8 @@ func Run(seed uint64, story Story) (result Result) {
 		relayed:            oneOf(s, 0, 30, 90),
 		courierAbove:       oneOf(s, 0, 0, 1),
 		detoured:           oneOf(s, 0, 0, 10, 60),
+		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
+		maxTombstones:      oneOf[uint64](s, 0, 2),
 		succession:         s.chance(8),
 		checks:             replica.CheckOptions{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 	}}
@@ -175,6 +180,9 @@ func Run(seed uint64, story Story) (result Result) {
 }
 
 func (w *world) play(calm func(*workload)) {
+	if calm != nil {
+		w.retention = 0 // Every call must then be answered, which takes results that outlast a call.
+	}
 	w.found()
 	load := newWorkload(w)
 	load.createTables()

@@ -65,7 +65,7 @@ func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []b
 	case api.Shard_CATALOG:
 		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter})
 	case api.Shard_BASE:
-		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows})
+		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, Retention: p.retention, MaxTombstones: p.maxTombstones})
 	case api.Shard_INDEX:
 		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxShare: p.maxShare})
 	}

@@ -156,6 +156,8 @@ func (l *workload) loop(c *client) {
 	}
 	next := func() { l.after(l.upTo(4*l.pause), func() { l.loop(c) }) }
 	switch n := l.rand.IntN(100); {
+	case n < 4:
+		l.misbehave(c, next)
 	case n < 20:
 		c.write(l.userWrite(), func(*api.WriteReply) { next() })
 	case n < 50:
@@ -193,7 +195,7 @@ func (l *workload) key(table string) fields {
 // newWrite stamps the fields, so that the checker can tell which write made a version.
 func (l *workload) newWrite(op api.WriteRequest_Op, table string, key, set fields) *api.WriteRequest {
 	l.stamps++
-	req := &api.WriteRequest{Table: table, Op: op, RequestId: fmt.Append(nil, l.stamps), ReturnRecord: op != api.WriteRequest_DELETE}
+	req := &api.WriteRequest{Table: table, Op: op, RequestId: l.requestID(), ReturnRecord: op != api.WriteRequest_DELETE}
 	switch op {
 	case api.WriteRequest_PUT:
 		set["id"], set["stamp"] = key["id"], l.stamps

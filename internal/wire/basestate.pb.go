@@ -86,9 +86,13 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim uint64 `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	// A retry has found this result, which is not to expire.
+	Tombstone *Tombstone `protobuf:"bytes,10,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// There are too many tombstones of timestamped ids, so the oldest go.
+	DropTombstones bool `protobuf:"varint,11,opt,name=drop_tombstones,json=dropTombstones,proto3" json:"drop_tombstones,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BaseCommand) Reset() {
@@ -156,6 +160,20 @@ func (x *BaseCommand) GetAge() bool {
 	return false
 }
 
+func (x *BaseCommand) GetTombstone() *Tombstone {
+	if x != nil {
+		return x.Tombstone
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetDropTombstones() bool {
+	if x != nil {
+		return x.DropTombstones
+	}
+	return false
+}
+
 // Commit decides an attempt.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -171,9 +189,14 @@ type Commit struct {
 	Widths       []*Width  `protobuf:"bytes,7,rep,name=widths,proto3" json:"widths,omitempty"`
 	Effects      []*Effect `protobuf:"bytes,8,rep,name=effects,proto3" json:"effects,omitempty"`
 	// Where to keep the result, if anywhere.
-	Request       []byte     `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
-	ReturnRecord  bool       `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
-	Refusal       *api.Error `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Request      []byte     `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
+	ReturnRecord bool       `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
+	Refusal      *api.Error `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Of the write, to keep with its result.
+	Fingerprint uint64 `protobuf:"fixed64,14,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// For either of these reasons the result gets a tombstone.
+	Retry         bool `protobuf:"varint,15,opt,name=retry,proto3" json:"retry,omitempty"`
+	FutureId      bool `protobuf:"varint,16,opt,name=future_id,json=futureId,proto3" json:"future_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +306,27 @@ func (x *Commit) GetRefusal() *api.Error {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Commit) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Commit) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
+func (x *Commit) GetFutureId() bool {
+	if x != nil {
+		return x.FutureId
+	}
+	return false
 }
 
 // Stored is a record as a base shard keeps it.
@@ -406,6 +450,7 @@ type Result struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	Refusal       *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +506,205 @@ func (x *Result) GetRefusal() *api.Error {
 	return nil
 }
 
+func (x *Result) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+type Tombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tombstone) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Tombstone) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+// TimeSpan is some timestamps of request ids, with both ends included.
+type TimeSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeSpan) Reset() {
+	*x = TimeSpan{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeSpan) ProtoMessage() {}
+
+func (x *TimeSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
+func (*TimeSpan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TimeSpan) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TimeSpan) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// Tombstones sums up the results that do not expire.
+type Tombstones struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many are of ids without a timestamp, and the greatest such request. The other fields are about the rest.
+	Permanent     uint64 `protobuf:"varint,1,opt,name=permanent,proto3" json:"permanent,omitempty"`
+	LastPermanent []byte `protobuf:"bytes,6,opt,name=last_permanent,json=lastPermanent,proto3" json:"last_permanent,omitempty"`
+	// No other timestamp has one.
+	Spans         []*TimeSpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	SinceDrop     uint64      `protobuf:"varint,3,opt,name=since_drop,json=sinceDrop,proto3" json:"since_drop,omitempty"`
+	NextToDrop    []*TimeSpan `protobuf:"bytes,4,rep,name=next_to_drop,json=nextToDrop,proto3" json:"next_to_drop,omitempty"`
+	Dropped       []*TimeSpan `protobuf:"bytes,5,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstones) Reset() {
+	*x = Tombstones{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstones) ProtoMessage() {}
+
+func (x *Tombstones) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
+func (*Tombstones) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Tombstones) GetPermanent() uint64 {
+	if x != nil {
+		return x.Permanent
+	}
+	return 0
+}
+
+func (x *Tombstones) GetLastPermanent() []byte {
+	if x != nil {
+		return x.LastPermanent
+	}
+	return nil
+}
+
+func (x *Tombstones) GetSpans() []*TimeSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Tombstones) GetSinceDrop() uint64 {
+	if x != nil {
+		return x.SinceDrop
+	}
+	return 0
+}
+
+func (x *Tombstones) GetNextToDrop() []*TimeSpan {
+	if x != nil {
+		return x.NextToDrop
+	}
+	return nil
+}
+
+func (x *Tombstones) GetDropped() []*TimeSpan {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
 // Run is consecutive changes of the change log, as their effects.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +715,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +727,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +740,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetEffects() []*Effect {
@@ -524,7 +768,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +780,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +793,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scan) GetBuild() uint32 {
@@ -600,15 +844,17 @@ type Epoch struct {
 	Number  uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Minutes uint32                 `protobuf:"varint,2,opt,name=minutes,proto3" json:"minutes,omitempty"`
 	// The greatest request that it holds.
-	LastRequest   []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
-	Results       uint64 `protobuf:"varint,4,opt,name=results,proto3" json:"results,omitempty"`
+	LastRequest []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
+	Results     uint64 `protobuf:"varint,4,opt,name=results,proto3" json:"results,omitempty"`
+	// The timestamps that expire with it.
+	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +866,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +879,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -664,6 +910,13 @@ func (x *Epoch) GetResults() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetSpans() []*TimeSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 type BaseState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lsn   uint64                 `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
@@ -677,14 +930,17 @@ type BaseState struct {
 	// Oldest first.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record has ever had a greater key.
-	LastKey       []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// The timestamps of all results that have expired and may have no tombstone.
+	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Tombstones    *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +952,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +965,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BaseState) GetLsn() uint64 {
@@ -775,17 +1031,34 @@ func (x *BaseState) GetLastKey() []byte {
 	return nil
 }
 
+func (x *BaseState) GetExpired() []*TimeSpan {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *BaseState) GetTombstones() *Tombstones {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\x19internal/wire/index.proto\"\xc3\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\x19internal/wire/index.proto\"\xa6\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x12\n" +
 	"\x04trim\x18\x04 \x01(\x04R\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\xd5\x03\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x128\n" +
+	"\ttombstone\x18\n" +
+	" \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12'\n" +
+	"\x0fdrop_tombstones\x18\v \x01(\bR\x0edropTombstones\"\xaa\x04\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x14\n" +
@@ -798,7 +1071,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12#\n" +
 	"\rreturn_record\x18\n" +
 	" \x01(\bR\freturnRecord\x12.\n" +
-	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\"4\n" +
+	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
+	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x14\n" +
+	"\x05retry\x18\x0f \x01(\bR\x05retry\x12\x1b\n" +
+	"\tfuture_id\x18\x10 \x01(\bR\bfutureId\"4\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -812,11 +1088,28 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06widths\x18\x03 \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\"3\n" +
 	"\x05Width\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"j\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\x8c\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
-	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\"8\n" +
+	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"V\n" +
+	"\tTombstone\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12/\n" +
+	"\x06result\x18\x02 \x01(\v2\x17.ledgerline.wire.ResultR\x06result\"4\n" +
+	"\bTimeSpan\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x93\x02\n" +
+	"\n" +
+	"Tombstones\x12\x1c\n" +
+	"\tpermanent\x18\x01 \x01(\x04R\tpermanent\x12%\n" +
+	"\x0elast_permanent\x18\x06 \x01(\fR\rlastPermanent\x12/\n" +
+	"\x05spans\x18\x02 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\x12\x1d\n" +
+	"\n" +
+	"since_drop\x18\x03 \x01(\x04R\tsinceDrop\x12;\n" +
+	"\fnext_to_drop\x18\x04 \x03(\v2\x19.ledgerline.wire.TimeSpanR\n" +
+	"nextToDrop\x123\n" +
+	"\adropped\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\adropped\"8\n" +
 	"\x03Run\x121\n" +
 	"\aeffects\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\"\xb0\x01\n" +
 	"\x04Scan\x12\x14\n" +
@@ -825,12 +1118,13 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"v\n" +
+	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xa7\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
-	"\aresults\x18\x04 \x01(\x04R\aresults\"\xa9\x02\n" +
+	"\aresults\x18\x04 \x01(\x04R\aresults\x12/\n" +
+	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"\x9b\x03\n" +
 	"\tBaseState\x12\x10\n" +
 	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x12.\n" +
 	"\x05floor\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\x05floor\x12\x12\n" +
@@ -840,7 +1134,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\tlog_start\x18\x06 \x01(\x04R\blogStart\x12\x17\n" +
 	"\alog_end\x18\a \x01(\x04R\x06logEnd\x12.\n" +
 	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochs\x12\x19\n" +
-	"\blast_key\x18\t \x01(\fR\alastKeyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\blast_key\x18\t \x01(\fR\alastKey\x123\n" +
+	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12;\n" +
+	"\n" +
+	"tombstones\x18\x0f \x01(\v2\x1b.ledgerline.wire.TombstonesR\n" +
+	"tombstonesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -855,7 +1153,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),          // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),     // 1: ledgerline.wire.BaseCommand
@@ -863,37 +1161,48 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Stored)(nil),          // 3: ledgerline.wire.Stored
 	(*Width)(nil),           // 4: ledgerline.wire.Width
 	(*Result)(nil),          // 5: ledgerline.wire.Result
-	(*Run)(nil),             // 6: ledgerline.wire.Run
-	(*Scan)(nil),            // 7: ledgerline.wire.Scan
-	(*Epoch)(nil),           // 8: ledgerline.wire.Epoch
-	(*BaseState)(nil),       // 9: ledgerline.wire.BaseState
-	(*api.Table)(nil),       // 10: ledgerline.v1.Table
-	(*Attempt)(nil),         // 11: ledgerline.wire.Attempt
-	(*Effect)(nil),          // 12: ledgerline.wire.Effect
-	(*api.Error)(nil),       // 13: ledgerline.v1.Error
-	(*api.Unindexable)(nil), // 14: ledgerline.v1.Unindexable
+	(*Tombstone)(nil),       // 6: ledgerline.wire.Tombstone
+	(*TimeSpan)(nil),        // 7: ledgerline.wire.TimeSpan
+	(*Tombstones)(nil),      // 8: ledgerline.wire.Tombstones
+	(*Run)(nil),             // 9: ledgerline.wire.Run
+	(*Scan)(nil),            // 10: ledgerline.wire.Scan
+	(*Epoch)(nil),           // 11: ledgerline.wire.Epoch
+	(*BaseState)(nil),       // 12: ledgerline.wire.BaseState
+	(*api.Table)(nil),       // 13: ledgerline.v1.Table
+	(*Attempt)(nil),         // 14: ledgerline.wire.Attempt
+	(*Effect)(nil),          // 15: ledgerline.wire.Effect
+	(*api.Error)(nil),       // 16: ledgerline.v1.Error
+	(*api.Unindexable)(nil), // 17: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	10, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	7,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
-	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	11, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	4,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	12, // 6: ledgerline.wire.Commit.effects:type_name -> ledgerline.wire.Effect
-	13, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	4,  // 8: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	13, // 9: ledgerline.wire.Result.refusal:type_name -> ledgerline.v1.Error
-	12, // 10: ledgerline.wire.Run.effects:type_name -> ledgerline.wire.Effect
-	14, // 11: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	11, // 12: ledgerline.wire.BaseState.floor:type_name -> ledgerline.wire.Attempt
-	7,  // 13: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	8,  // 14: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	10, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	6,  // 3: ledgerline.wire.BaseCommand.tombstone:type_name -> ledgerline.wire.Tombstone
+	0,  // 4: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	14, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	4,  // 6: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	15, // 7: ledgerline.wire.Commit.effects:type_name -> ledgerline.wire.Effect
+	16, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	4,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	16, // 10: ledgerline.wire.Result.refusal:type_name -> ledgerline.v1.Error
+	5,  // 11: ledgerline.wire.Tombstone.result:type_name -> ledgerline.wire.Result
+	7,  // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
+	7,  // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
+	7,  // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
+	15, // 15: ledgerline.wire.Run.effects:type_name -> ledgerline.wire.Effect
+	17, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	7,  // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	14, // 18: ledgerline.wire.BaseState.floor:type_name -> ledgerline.wire.Attempt
+	10, // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	11, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	7,  // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	8,  // 22: ledgerline.wire.BaseState.tombstones:type_name -> ledgerline.wire.Tombstones
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -908,7 +1217,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

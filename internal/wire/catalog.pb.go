@@ -631,8 +631,10 @@ type AlterOutcome struct {
 	Code    uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// What it was about.
-	Table         uint32 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
-	Build         uint32 `protobuf:"varint,5,opt,name=build,proto3" json:"build,omitempty"`
+	Table uint32 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
+	Build uint32 `protobuf:"varint,5,opt,name=build,proto3" json:"build,omitempty"`
+	// Of the request, to tell it from another under the same id.
+	Fingerprint   uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +700,13 @@ func (x *AlterOutcome) GetTable() uint32 {
 func (x *AlterOutcome) GetBuild() uint32 {
 	if x != nil {
 		return x.Build
+	}
+	return 0
+}
+
+func (x *AlterOutcome) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
 	}
 	return 0
 }
@@ -820,14 +829,16 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05build\x18\x03 \x01(\rR\x05build\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x05 \x01(\x04R\areplica\x12\x17\n" +
-	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\x87\x01\n" +
+	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\xa9\x01\n" +
 	"\fAlterOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x14\n" +
 	"\x05table\x18\x04 \x01(\rR\x05table\x12\x14\n" +
-	"\x05build\x18\x05 \x01(\rR\x05build\"\x8c\x01\n" +
+	"\x05build\x18\x05 \x01(\rR\x05build\x12 \n" +
+	"\vfingerprint\x18\n" +
+	" \x01(\x06R\vfingerprint\"\x8c\x01\n" +
 	"\fCatalogState\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +

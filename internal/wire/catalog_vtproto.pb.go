@@ -325,6 +325,7 @@ func (m *AlterOutcome) CloneVT() *AlterOutcome {
 	r.Message = m.Message
 	r.Table = m.Table
 	r.Build = m.Build
+	r.Fingerprint = m.Fingerprint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -849,6 +850,9 @@ func (this *AlterOutcome) EqualVT(that *AlterOutcome) bool {
 		return false
 	}
 	if this.Build != that.Build {
+		return false
+	}
+	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1655,6 +1659,12 @@ func (m *AlterOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.Build != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Build))
 		i--
@@ -2103,6 +2113,9 @@ func (m *AlterOutcome) SizeVT() (n int) {
 	}
 	if m.Build != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Build))
+	}
+	if m.Fingerprint != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3772,6 +3785,16 @@ func (m *AlterOutcome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5574,6 +5597,16 @@ func (m *AlterOutcome) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
+			}
+			m.Fingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -148,7 +148,9 @@ type BaseReport struct {
 	LogBytes     uint64        `protobuf:"varint,3,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	Scans        []*ScanReport `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
 	// How many results are kept by their request ids.
-	Results       uint64 `protobuf:"varint,5,opt,name=results,proto3" json:"results,omitempty"`
+	Results uint64 `protobuf:"varint,5,opt,name=results,proto3" json:"results,omitempty"`
+	// How many of them have tombstones that are never dropped.
+	Tombstones    uint64 `protobuf:"varint,10,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *BaseReport) GetScans() []*ScanReport {
 func (x *BaseReport) GetResults() uint64 {
 	if x != nil {
 		return x.Results
+	}
+	return 0
+}
+
+func (x *BaseReport) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
 	}
 	return 0
 }
@@ -408,14 +417,18 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2\x1b.ledgerline.wire.BaseReportR\x04base\x122\n" +
 	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12<\n" +
 	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x18\n" +
-	"\aremoved\x18\b \x03(\x04R\aremoved\"\xaf\x01\n" +
+	"\aremoved\x18\b \x03(\x04R\aremoved\"\xcf\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1b\n" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12\x18\n" +
-	"\aresults\x18\x05 \x01(\x04R\aresults\"\x88\x01\n" +
+	"\aresults\x18\x05 \x01(\x04R\aresults\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\n" +
+	" \x01(\x04R\n" +
+	"tombstones\"\x88\x01\n" +
 	"\n" +
 	"ScanReport\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +

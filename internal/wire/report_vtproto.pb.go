@@ -68,6 +68,7 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.Rows = m.Rows
 	r.LogBytes = m.LogBytes
 	r.Results = m.Results
+	r.Tombstones = m.Tombstones
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
 		for k, v := range rhs {
@@ -255,6 +256,9 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 		}
 	}
 	if this.Results != that.Results {
+		return false
+	}
+	if this.Tombstones != that.Tombstones {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -553,6 +557,11 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Tombstones != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Results != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Results))
@@ -869,6 +878,9 @@ func (m *BaseReport) SizeVT() (n int) {
 	}
 	if m.Results != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Results))
+	}
+	if m.Tombstones != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1487,6 +1499,25 @@ func (m *BaseReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Results |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			m.Tombstones = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tombstones |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2447,6 +2478,25 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Results |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			m.Tombstones = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tombstones |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -124,6 +124,12 @@ func (k *worker) write(req *api.WriteRequest) *history.Op {
 		req.Retry = true
 		k.doubts = append(k.doubts, doubt{req, op.Sent})
 	}
+	if op.Failure == "" && op.Key != nil && k.chance(3) {
+		// An application may use one id for two writes by mistake. The second must not pass for the first.
+		reuse := k.update(req.Table, op.Key["id"], record{})
+		reuse.RequestId = req.RequestId
+		k.Write(reuse)
+	}
 	return op
 }
 

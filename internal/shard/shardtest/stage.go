@@ -211,3 +211,6 @@ func (h *Hold) Steal() (stolen []*Step) {
 	})
 	return stolen
 }
+
+// Wall is the time by a clock that is right.
+func (s *Stage) Wall() time.Time { return time.Unix(0, 0).Add(s.now) }

@@ -1028,7 +1028,9 @@ type StatusReply struct {
 	Shards    []*ShardStatus         `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Indexes   []*IndexStatusReply    `protobuf:"bytes,5,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// What is unhealthy and what to do about it, for people. Empty when all is well.
-	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Advice about things that are not unhealthy yet.
+	Notes         []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,6 +1103,13 @@ func (x *StatusReply) GetIndexes() []*IndexStatusReply {
 func (x *StatusReply) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *StatusReply) GetNotes() []string {
+	if x != nil {
+		return x.Notes
 	}
 	return nil
 }
@@ -1554,7 +1563,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
 	"\vUNINDEXABLE\x10\x03\"\x0f\n" +
-	"\rStatusRequest\"\x82\x02\n" +
+	"\rStatusRequest\"\x98\x02\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -1562,7 +1571,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x19.ledgerline.v1.NodeStatusR\x05nodes\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.ledgerline.v1.ShardStatusR\x06shards\x129\n" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\"\xad\x01\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
+	"\x05notes\x18\x0f \x03(\tR\x05notes\"\xad\x01\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +

@@ -522,11 +522,14 @@ type Node struct {
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Random, drawn when the folder was made.
-	Store       uint64     `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
-	Address     string     `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	HttpAddress string     `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Zone        string     `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	State       Node_State `protobuf:"varint,7,opt,name=state,proto3,enum=ledgerline.v1.Node_State" json:"state,omitempty"`
+	Store       uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
+	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress string `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	// If so many nodes, this one among them, were blank together, its command line
+	// would let them bootstrap a cluster. It is 0 for a node that can only join.
+	Founders uint32     `protobuf:"varint,15,opt,name=founders,proto3" json:"founders,omitempty"`
+	State    Node_State `protobuf:"varint,7,opt,name=state,proto3,enum=ledgerline.v1.Node_State" json:"state,omitempty"`
 	// The catalog version at which this object last changed.
 	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -603,6 +606,13 @@ func (x *Node) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Node) GetFounders() uint32 {
+	if x != nil {
+		return x.Founders
+	}
+	return 0
 }
 
 func (x *Node) GetState() Node_State {
@@ -1184,7 +1194,10 @@ type Shard struct {
 	Founders []*Member `protobuf:"bytes,6,rep,name=founders,proto3" json:"founders,omitempty"`
 	// The node that should lead when all is well.
 	PreferredLeader uint32 `protobuf:"varint,7,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
-	Version         uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// Only for the catalog: one node has bootstrapped this cluster unasked, and no table has
+	// been created yet. That node may have lost its disk, and belong to another cluster.
+	Provisional bool   `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Version     uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The members that were added, and are not yet known to have caught up.
 	Joining       []uint64 `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1268,6 +1281,13 @@ func (x *Shard) GetPreferredLeader() uint32 {
 		return x.PreferredLeader
 	}
 	return 0
+}
+
+func (x *Shard) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 func (x *Shard) GetVersion() uint64 {
@@ -1389,14 +1409,15 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
 	"\x05ADMIN\x10\x03\x12\v\n" +
-	"\aMETRICS\x10\x04\"\x97\x02\n" +
+	"\aMETRICS\x10\x04\"\xb3\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
-	"\x04zone\x18\x06 \x01(\tR\x04zone\x12/\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1a\n" +
+	"\bfounders\x18\x0f \x01(\rR\bfounders\x12/\n" +
 	"\x05state\x18\a \x01(\x0e2\x19.ledgerline.v1.Node.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\"9\n" +
 	"\x05State\x12\n" +
@@ -1459,7 +1480,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
 	"\vUnindexable\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xdf\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x81\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1467,7 +1488,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x05build\x18\x04 \x01(\rR\x05build\x12/\n" +
 	"\amembers\x18\x05 \x03(\v2\x15.ledgerline.v1.MemberR\amembers\x121\n" +
 	"\bfounders\x18\x06 \x03(\v2\x15.ledgerline.v1.MemberR\bfounders\x12)\n" +
-	"\x10preferred_leader\x18\a \x01(\rR\x0fpreferredLeader\x12\x18\n" +
+	"\x10preferred_leader\x18\a \x01(\rR\x0fpreferredLeader\x12 \n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x18\n" +
 	"\ajoining\x18\t \x03(\x04R\ajoining\"(\n" +
 	"\x04Kind\x12\v\n" +

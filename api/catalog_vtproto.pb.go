@@ -153,6 +153,7 @@ func (m *Node) CloneVT() *Node {
 	r.Address = m.Address
 	r.HttpAddress = m.HttpAddress
 	r.Zone = m.Zone
+	r.Founders = m.Founders
 	r.State = m.State
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -399,6 +400,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Table = m.Table
 	r.Build = m.Build
 	r.PreferredLeader = m.PreferredLeader
+	r.Provisional = m.Provisional
 	r.Version = m.Version
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -683,6 +685,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.Founders != that.Founders {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1093,6 +1098,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 			return false
 		}
 	}
+	if this.Provisional != that.Provisional {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1460,6 +1468,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Founders))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -2068,6 +2081,16 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Provisional {
+		i--
+		if m.Provisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Joining) > 0 {
 		var pksize2 int
 		for _, num := range m.Joining {
@@ -2362,6 +2385,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.Founders != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Founders))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2625,6 +2651,9 @@ func (m *Shard) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Provisional {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3734,6 +3763,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founders", wireType)
+			}
+			m.Founders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Founders |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5351,6 +5399,26 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6599,6 +6667,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founders", wireType)
+			}
+			m.Founders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Founders |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8235,6 +8322,26 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

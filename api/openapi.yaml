@@ -347,6 +347,7 @@ components:
         cluster: {type: string}
         catalog_up: {type: boolean}
         problems: {type: array, items: {type: string}, description: Empty when all is well.}
+        notes: {type: array, items: {type: string}, description: Advice about things that are not unhealthy yet.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         indexes: *indexes

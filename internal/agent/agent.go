@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	Run  uint64
 	// Save stores the whole catalog, so that the node can start without it. If it fails, it does not return.
 	Save func(*api.Delta)
+	// Answered, if set, is told after each heartbeat whether the catalog answered it.
+	Answered func(bool)
 	// Traffic, if set, says how busy the node is.
 	Traffic func() *api.Traffic
 	// Expelled, if set, is called once if another store has taken this one's name.
@@ -126,8 +129,7 @@ func (a *agent) beat() {
 	if a.inStep {
 		beat.Reports, beat.Ended = changes(a.told, reports)
 	}
-	if known := view.Node(a.Node.Id); known.GetAddress() != a.Node.Address ||
-		known.GetHttpAddress() != a.Node.HttpAddress || known.GetZone() != a.Node.Zone {
+	if !topology.SameSettings(view.Node(a.Node.Id), a.Node) {
 		beat.Moved = a.Node
 	}
 	if a.Traffic != nil {
@@ -142,6 +144,9 @@ func (a *agent) beat() {
 
 func (a *agent) hear(reply *wire.Reply) {
 	a.beating = false
+	if a.Answered != nil {
+		a.Answered(reply.Error == nil)
+	}
 	a.inStep = reply.Error == nil && !reply.GetCatalog().GetResend()
 	if !a.inStep {
 		a.due = 0

@@ -156,6 +156,9 @@ func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOut
 		subject.Table = t.Id
 		return nil
 	}
+	if l.ahead.Provisional() {
+		e.shard(api.CatalogShard).Provisional = false
+	}
 	e.last.Table++
 	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Version: e.version}
 	byDefault := min(max(len(l.ahead.Nodes()), minDefaultTableShards), maxDefaultShards)

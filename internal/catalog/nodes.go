@@ -26,9 +26,9 @@ func (l *leader) heartbeat(r *shard.Request, beat *wire.Heartbeat) {
 }
 
 func relocate(e *edit, n, to *api.Node) {
-	if n.Address != to.Address || n.HttpAddress != to.HttpAddress || n.Zone != to.Zone {
+	if !topology.SameSettings(n, to) {
 		n = e.node(n.Id)
-		n.Address, n.HttpAddress, n.Zone = to.Address, to.HttpAddress, to.Zone
+		n.Address, n.HttpAddress, n.Zone, n.Founders = to.Address, to.HttpAddress, to.Zone, to.Founders
 	}
 }
 
@@ -69,7 +69,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 	}
 	e.last.Node++
 	id := e.last.Node
-	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Version: e.version}
+	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founders: n.Founders, Version: e.version}
 	l.roll.admit(id, join.Run)
 	return id, nil
 }

@@ -27,6 +27,21 @@ func problems(view *topology.View, status *api.StatusReply) []string {
 	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), nodeProblems(status), indexProblems(status))
 }
 
+// notes gives advice that needs no haste.
+func notes(view *topology.View) (all []string) {
+	if view.Provisional() {
+		all = append(all, "One node started this cluster by itself, and it has had no table yet. "+
+			"If that node has lost its disk, create none: start the other nodes, and it rejoins them.")
+	}
+	var founders []string
+	for _, n := range view.Nodes() {
+		if current(n) && view.Outgrew(n) {
+			founders = append(founders, n.Name)
+		}
+	}
+	return note(all, "The cluster has outgrown its founders. On empty disks, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
+}
+
 func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
 	nodes := 0
 	for _, n := range status.Nodes {

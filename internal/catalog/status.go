@@ -47,6 +47,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 		}
 	}
 	status.Problems = append(problems(view, status), c.dropProblems(view)...)
+	status.Notes = notes(view)
 	return status
 }
 

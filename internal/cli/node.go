@@ -37,6 +37,9 @@ Give every node the same --peers: the founders. They found the cluster once all
 of them are up, and any other node joins through them. A node that returns with
 an empty folder rejoins under its name, and copies its share from the others.
 
+In production give every node --join-only, and run "ledgerline init" once. Then no
+lost disk can lead to a second cluster.
+
 A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 		Example: `  ledgerline node --dir /var/lib/ledgerline
   ledgerline node --config /etc/ledgerline/node.yaml`,
@@ -69,6 +72,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Dir, "dir", "", "the folder for its data")
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
+	f.BoolVar(&cfg.JoinOnly, "join-only", false, "never bootstrap a cluster, unless \"ledgerline init\" permits it")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")

@@ -38,6 +38,7 @@ func rootCommand() *cobra.Command {
 		demoCommand(),
 		devCommand(),
 		nodeCommand(),
+		initCommand(),
 		certsCommand(),
 	)
 	addGroup(root, "Look after a cluster:",

@@ -87,6 +87,9 @@ func (p printer) status(status describe.Status, allShards bool) {
 	if len(status.Problems) == 0 {
 		p.say("All is well.")
 	}
+	for _, note := range status.Notes {
+		p.say("Note: %s", note)
+	}
 }
 
 func (p printer) shards(shards []describe.Shard, most int, names map[uint32]string) {

@@ -13,6 +13,7 @@ type Status struct {
 	Cluster   string   `json:"cluster"`
 	CatalogUp bool     `json:"catalog_up"`
 	Problems  []string `json:"problems"`
+	Notes     []string `json:"notes,omitzero"`
 	Traffic   Traffic  `json:"traffic"`
 	Nodes     []Node   `json:"nodes"`
 	Indexes   []Index  `json:"indexes"`
@@ -50,7 +51,7 @@ type Shard struct {
 
 // NewStatus describes the cluster. It takes only names from the view.
 func NewStatus(view *topology.View, status *api.StatusReply) Status {
-	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Problems: status.Problems}
+	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Problems: status.Problems, Notes: status.Notes}
 	shown.Traffic = newTraffic(status.Nodes...)
 	for _, n := range status.Nodes {
 		shown.Nodes = append(shown.Nodes, newNode(n))

@@ -120,6 +120,15 @@ func (k *keeper) SetView(view *topology.View) {
 			}
 		}
 	}
+	// The catalog's replicas keep dialling whoever could bootstrap, even if it holds
+	// nothing. That is how it finds the cluster after losing its disk.
+	if slices.ContainsFunc(view.Shard(api.CatalogShard).GetMembers(), func(m *api.Member) bool { return m.Node == self }) {
+		for _, n := range view.Nodes() {
+			if n.Founders > 0 && n.Id != self {
+				partners = append(partners, n.Id)
+			}
+		}
+	}
 	slices.Sort(partners)
 	k.monitor.Watch(slices.Compact(partners), k.Now())
 

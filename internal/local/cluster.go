@@ -24,6 +24,7 @@ import (
 	"syscall"
 
 	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/folder"
 )
 
 // Config describes a local cluster.
@@ -35,6 +36,8 @@ type Config struct {
 	Dir   string
 	// Port is the first of two for each node, or 0 for any free ones.
 	Port int
+	// Founders, unless 0, is how many nodes bootstrap the cluster. The others join it.
+	Founders int
 	// Zones, unless 0, puts node i in zone i mod Zones.
 	Zones int
 	// TLS makes certificates in DIR/certs, and has the nodes require credentials.
@@ -99,6 +102,8 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.MkdirAll(c.path("logs"), 0o755); err != nil {
 		return err
 	}
+	_, err := os.Stat(c.path("ports.json"))
+	fresh := errors.Is(err, fs.ErrNotExist)
 	// The ports come first: they are taken if this cluster is running already.
 	if err := c.ports.resume(c.path("ports.json"), c.cfg.Port, c.cfg.Nodes); err != nil {
 		return err
@@ -109,6 +114,12 @@ func (c *Cluster) start(ctx context.Context) error {
 	c.cfg.Nodes = len(c.ports.first)
 	if err := os.Remove(c.path("cluster.json")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	// Only the first start is spared listening for an earlier cluster.
+	if fresh {
+		if err := folder.Init(c.plan(0).Dir); err != nil {
+			return err
+		}
 	}
 	for i := range c.cfg.Nodes {
 		if _, err := c.launch(i); err != nil {

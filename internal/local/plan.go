@@ -40,7 +40,7 @@ func (c *Cluster) plan(i int) Node {
 		Log:  c.path(filepath.Join("logs", name+".log")),
 	}
 	var founders []string
-	for _, port := range c.ports.first[:min(len(c.ports.first), maxFounders)] {
+	for _, port := range c.ports.first[:min(len(c.ports.first), cmp.Or(c.cfg.Founders, maxFounders))] {
 		founders = append(founders, loopback(port))
 	}
 	cpus := c.cpus(i)

@@ -27,6 +27,8 @@ type Config struct {
 	Advertise, AdvertiseHTTP string
 	// Peers are the founders' gRPC addresses. With none, a blank node founds a cluster alone.
 	Peers []string
+	// JoinOnly forbids bootstrapping a cluster without an operator's permission.
+	JoinOnly bool
 	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.
 	PeerProxy string
 

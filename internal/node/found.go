@@ -1,8 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,36 +12,31 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/catalog"
-	"github.com/ledgerline/ledgerline/internal/folder"
+	"github.com/ledgerline/ledgerline/internal/bootstrap"
 	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A cluster is founded once. A blank node asks the founders who they are. If any
-// has a cluster, it joins that. Only if all of them answer, blank, does the one
-// with the first name found a cluster, of the stores that answered.
-//
-// The others can learn of it only after it is on that founder's disk, so a crash
-// before then leaves no trace. After it the founder is no longer blank, and the
-// others find their stores in its genesis, however often they have restarted
-// meanwhile. One that has lost its folder is a new store, and joins through the
-// catalog like any later node. So does the first founder, since the others are
-// no longer blank; and while they are down it waits.
+// This file gathers the evidence for package bootstrap, and carries out its decisions.
+
 const (
 	identifyTimeout = 2 * time.Second
 	admitTimeout    = 10 * time.Second
 	firstRetry      = 10 * time.Millisecond
-	maxRetry        = time.Second
-	// firstLook is how long a restart may be held up to see if its folder is from another cluster.
+	maxRetry        = 500 * time.Millisecond
+	// firstLook is how long a restart may be held up to see if its data directory is from another cluster.
 	firstLook = 200 * time.Millisecond
+	// A node that could bootstrap a second cluster says so soon after the first has grown, and then hourly.
+	growthPoll, reminderInterval = 5 * time.Second, time.Hour
 )
 
 // findCluster returns a blank node's id and its first copy of the catalog.
 func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 	var said string
+	began := time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, maxRetry) {
-		place, err := n.tryFinding(ctx)
+		place, err := n.tryFinding(ctx, time.Since(began))
 		if err == nil {
 			return place, nil
 		}
@@ -60,46 +55,23 @@ func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 	}
 }
 
-func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
-	self := n.transport.Identity()
-	answers := []answer{{Identity: self}}
-	if len(n.Peers) > 0 {
-		answers = n.identifyPeers(ctx, identifyTimeout, func(a answer) bool { return a.GetCluster() != 0 })
+func (n *node) tryFinding(ctx context.Context, listened time.Duration) (*wire.CatalogReply, error) {
+	n.amendIdentity(func(self *wire.Identity) { self.Initialized = n.folder.Initialized() })
+	peers := n.identifyPeers(ctx, identifyTimeout, func(a bootstrap.Answer) bool { return a.GetCluster() != 0 })
+	select {
+	case n.caller = <-n.transport.Conflicts():
+	default:
 	}
-	if i := slices.IndexFunc(answers, func(a answer) bool { return a.GetCluster() != 0 }); i >= 0 {
-		return n.join(ctx, answers[i].address)
-	}
-	founders, runs, err := foundersOf(self, answers)
-	if err != nil {
+	decision, err := bootstrap.Decide(bootstrap.Evidence{
+		Self: n.transport.Identity(), JoinOnly: n.JoinOnly, Peers: peers, Caller: n.caller, Listened: listened,
+	}, bootstrap.ClusterID(time.Now(), rand.Uint64()))
+	switch {
+	case err != nil:
 		return nil, err
+	case decision.Genesis != nil:
+		return &wire.CatalogReply{Node: 1, Delta: decision.Genesis}, nil
 	}
-	return &wire.CatalogReply{Node: 1, Delta: catalog.Genesis(folder.RandomID(), founders, runs)}, nil
-}
-
-// foundersOf returns the founders, self first, if it falls to self to found a
-// cluster now. Otherwise it says what self is waiting for.
-func foundersOf(self *wire.Identity, answers []answer) (founders []*api.Node, runs []uint64, err error) {
-	for _, a := range answers {
-		switch {
-		case a.err != nil:
-			return nil, nil, fmt.Errorf("founder %s does not answer: %w", a.address, a.err)
-		case !slices.Equal(a.Founders, self.Founders):
-			return nil, nil, fmt.Errorf("founder %s has other --peers than this node: %v", a.address, a.Founders)
-		}
-	}
-	slices.SortFunc(answers, func(a, b answer) int { // n2 before n10
-		return cmp.Or(cmp.Compare(len(a.Node.Name), len(b.Node.Name)), cmp.Compare(a.Node.Name, b.Node.Name))
-	})
-	for i, a := range answers {
-		if i > 0 && a.Node.Name == answers[i-1].Node.Name {
-			return nil, nil, fmt.Errorf("founders %s and %s are both named %q", answers[i-1].address, a.address, a.Node.Name)
-		}
-		founders, runs = append(founders, a.Node), append(runs, a.Run)
-	}
-	if founders[0].Store != self.Node.Store {
-		return nil, nil, fmt.Errorf("%s has yet to found the cluster", founders[0].Name)
-	}
-	return founders, runs, nil
+	return n.join(ctx, decision.Join)
 }
 
 func (n *node) join(ctx context.Context, member string) (place *wire.CatalogReply, err error) {
@@ -113,72 +85,103 @@ func (n *node) join(ctx context.Context, member string) (place *wire.CatalogRepl
 	return place, err
 }
 
-// greetPeers asks the founders of a node that has a cluster. It fails if most of
-// the others have another, for then it is the folder that is out of place. It
-// returns those of this cluster, in case they have moved.
-func (n *node) greetPeers(ctx context.Context, timeout time.Duration) (ours []*api.Node, settled bool, err error) {
-	self := n.transport.Identity()
-	others, foreign := 0, 0
-	for _, a := range n.identifyPeers(ctx, timeout, func(answer) bool { return false }) {
-		if a.GetRun() == self.Run {
-			continue
-		}
-		others++
-		if a.GetCluster() == self.Cluster {
-			ours = append(ours, a.Node)
-		} else if a.GetCluster() != 0 {
-			foreign++
-		}
+// checkPlace refuses to serve a store that is known to be in the way of an older cluster.
+func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
+	if n.JoinOnly {
+		return n.folder.Resume()
 	}
-	if 2*foreign > others {
-		return nil, true, fmt.Errorf("folder %s is from another cluster (%s) than --peers; check both, or empty the folder to join them",
-			n.Dir, api.ClusterName(self.Cluster))
+	if err := n.folder.Halted(); err != nil {
+		return err
 	}
-	return ours, len(ours) > 0 || others == 0, nil
+	peers := n.identifyPeers(ctx, firstLook, func(bootstrap.Answer) bool { return false })
+	if bootstrap.Misplaced(n.transport.Identity(), view, peers) {
+		return fmt.Errorf("data directory %s is from another cluster (%s) than --peers; check --dir and --peers", n.Dir, api.ClusterName(view.Cluster))
+	}
+	return nil
 }
 
-// awaitPeers greets the founders until one turns out to be of this cluster.
-func (n *node) awaitPeers(ctx context.Context) error {
+// watchConflicts returns when the context ends, or with the reason why this store must give way to another cluster.
+func (n *node) watchConflicts(ctx context.Context, view func() *topology.View) error {
+	poll := time.NewTicker(growthPoll)
+	defer poll.Stop()
+	var remindAt time.Time
 	for {
-		ours, settled, err := n.greetPeers(ctx, identifyTimeout)
-		for _, node := range ours {
-			n.transport.Learn(node)
-		}
-		if settled || !sleep(ctx, maxRetry) {
-			return err
+		self := n.transport.Identity().Node
+		select {
+		case <-ctx.Done():
+			return nil
+		case now := <-poll.C:
+			if now.After(remindAt) && view().Outgrew(self) {
+				remindAt = now.Add(reminderInterval)
+				n.Log.Warn("on an empty disk, and cut off from the others, this command line would bootstrap a second cluster; add --join-only")
+			}
+		case other := <-n.transport.Conflicts():
+			switch bootstrap.Meet(self, view(), other.Cluster) {
+			case bootstrap.Stay:
+			case bootstrap.Yield:
+				n.Log.Warn("this cluster has no table and was bootstrapped by mistake; joining the older one", "older", api.ClusterName(other.Cluster))
+				return errReplaced
+			case bootstrap.Halt:
+				return n.halt(view().Cluster, other)
+			}
 		}
 	}
 }
 
-// answer is who was found at an address, or why nobody was.
-type answer struct {
-	*wire.Identity
-	address string
-	err     error
+func (n *node) halt(cluster uint64, other *wire.Identity) error {
+	why := fmt.Errorf("%s holds cluster %s, but this name and address also belong to the older cluster %s, says %s. "+
+		"This one was probably bootstrapped by mistake after a disk was lost, and has taken data since. "+
+		"Start the node with --join-only to serve it all the same, for instance to export its tables. "+
+		"To rejoin the older cluster, keep this directory and give the node a new one",
+		n.Dir, api.ClusterName(cluster), api.ClusterName(other.Cluster), other.Node.GetName())
+	return errors.Join(why, n.folder.Halt(why))
 }
 
 // identifyPeers asks all founders at once, and stops waiting for the others when one answer is enough.
-func (n *node) identifyPeers(ctx context.Context, timeout time.Duration, enough func(answer) bool) []answer {
+func (n *node) identifyPeers(ctx context.Context, timeout time.Duration, enough func(bootstrap.Answer) bool) []bootstrap.Answer {
+	if len(n.Peers) == 0 {
+		return []bootstrap.Answer{{Identity: n.transport.Identity()}}
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answers := make([]answer, len(n.Peers))
+	answers := make([]bootstrap.Answer, len(n.Peers))
 	var wg sync.WaitGroup
 	for i, address := range n.Peers {
 		wg.Go(func() {
-			a := answer{address: address}
-			a.err = n.dialer.Ask(address, func(peer wire.PeerClient) (err error) {
+			a := bootstrap.Answer{Address: address}
+			a.Err = n.dialer.Ask(address, func(peer wire.PeerClient) (err error) {
 				a.Identity, err = peer.Identify(ctx, &emptypb.Empty{})
 				return err
 			})
-			if answers[i] = a; enough(a) {
+			answers[i] = a
+			if enough(a) {
 				cancel()
 			}
 		})
 	}
 	wg.Wait()
+	// The peers may spell this node's address in another way than it does.
+	if slices.ContainsFunc(answers, func(a bootstrap.Answer) bool { return a.GetRun() == n.transport.Identity().Run }) {
+		n.amendIdentity(func(self *wire.Identity) { self.Node.Founders = n.founders(true) })
+	}
 	// Any member will do to join through, and the same one should not be asked each time.
 	rand.Shuffle(len(answers), func(i, j int) { answers[i], answers[j] = answers[j], answers[i] })
 	return answers
+}
+
+// founders is the value of api.Node.Founders for this command line.
+func (c *Config) founders(amongPeers bool) uint32 {
+	if c.JoinOnly || len(c.Peers) > 0 && !amongPeers {
+		return 0
+	}
+	return uint32(max(len(c.Peers), 1))
+}
+
+// amendIdentity is only for the goroutine that starts the node.
+func (n *node) amendIdentity(change func(*wire.Identity)) {
+	self := n.transport.Identity().CloneVT()
+	change(self)
+	n.transport.SetIdentity(self)
 }
 
 // sleep reports whether the time passed before the context ended.

@@ -56,9 +56,10 @@ func (n *node) live(ctx context.Context) (err error) {
 		if err := n.folder.Join(place.Delta.Cluster, place.Node); err != nil {
 			return err
 		}
-		self := n.transport.Identity().CloneVT()
-		self.Cluster, self.Node.Id = place.Delta.Cluster, place.Node
-		n.transport.SetIdentity(self)
+		n.amendIdentity(func(self *wire.Identity) { self.Cluster, self.Node.Id = place.Delta.Cluster, place.Node })
+	}
+	if err := n.folder.UseUpInit(); err != nil {
+		return err
 	}
 	n.countReplicas(place.Delta)
 	return n.serve(ctx, new(topology.View).Apply(place.Delta), logs, engine)
@@ -73,11 +74,11 @@ func (n *node) place(ctx context.Context) (*wire.CatalogReply, error) {
 		}
 		return place, n.folder.SaveView(place.Delta)
 	}
-	if _, _, err := n.greetPeers(ctx, firstLook); err != nil {
+	whole, err := n.folder.LoadView()
+	if err != nil {
 		return nil, err
 	}
-	whole, err := n.folder.LoadView()
-	return &wire.CatalogReply{Node: n.folder.Node, Delta: whole}, err
+	return &wire.CatalogReply{Node: n.folder.Node, Delta: whole}, n.checkPlace(ctx, new(topology.View).Apply(whole))
 }
 
 func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Store, engine *pebblekv.Engine) error {
@@ -93,6 +94,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
+				Answered: n.catalogAnswers.Store,
 			})
 		},
 	})
@@ -121,7 +123,15 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		return err
 	})
 	g.Go(func() error {
-		if err := n.awaitPeers(ctx); err != nil {
+		n.discover(ctx, h.View)
+		return nil
+	})
+	g.Go(func() error {
+		n.server.WatchReadiness(ctx)
+		return nil
+	})
+	g.Go(func() error {
+		if err := n.watchConflicts(ctx, h.View); err != nil {
 			end(err)
 		}
 		return nil

@@ -1,6 +1,6 @@
 // Package node makes a running process of the parts: it opens the folder and the
 // ports, founds or joins a cluster, and wires storage, host, shards, transport and
-// server together. Apart from founding, it decides nothing.
+// server together. It decides nothing.
 package node
 
 import (
@@ -43,6 +43,9 @@ type node struct {
 	ownAddress string
 	// replicas is how many the last saved view gives this node.
 	replicas atomic.Int64
+	// caller is the last member of a cluster that dialled this node while it was blank.
+	caller         *wire.Identity
+	catalogAnswers atomic.Bool
 }
 
 // Run runs a node until the context ends, and then stops it in good order.
@@ -115,6 +118,7 @@ func (n *node) run(ctx context.Context) error {
 		Node: &api.Node{
 			Id: n.folder.Node, Name: n.Name, Store: n.folder.Store, Zone: n.Zone,
 			Address: grpcPort.advertised, HttpAddress: httpPort.advertised,
+			Founders: n.founders(slices.Contains(n.Peers, grpcPort.advertised)),
 		},
 	}, n.dialer, n.Log)
 	if err != nil {

@@ -24,7 +24,7 @@ const (
 func (s *Server) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, nil) })
-	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.ready()) })
 	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
@@ -79,18 +79,6 @@ func (g gateway) Catalog(ctx context.Context) (*api.Delta, error) {
 		whole, _ = g.admin.Catalog(ctx, &api.CatalogRequest{})
 	}
 	return whole, err
-}
-
-// readyz says whether this node takes requests, which it does while the catalog is down.
-func (s *Server) readyz(w http.ResponseWriter, _ *http.Request) {
-	b, err := s.attached()
-	if err == nil && !b.Host.Started() {
-		err = api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
-	}
-	if s.stopping.Load() {
-		err = api.Errorf(api.Error_UNAVAILABLE, "this node is stopping")
-	}
-	verdict(w, err)
 }
 
 // clusterReady wants the catalog and every node up, and a leader for every shard.

@@ -19,6 +19,19 @@ func (p peer) Identify(context.Context, *emptypb.Empty) (*wire.Identity, error) 
 	return p.Transport.Identity(), nil
 }
 
+func (p peer) Discover(_ context.Context, req *wire.DiscoverRequest) (*wire.DiscoverReply, error) {
+	reply := &wire.DiscoverReply{Identity: p.Transport.Identity()}
+	if b := p.backend.Load(); b != nil && p.Transport.Learn(req.From) {
+		view := b.Host.View()
+		for _, id := range req.Wanted[:min(len(req.Wanted), view.Size())] {
+			if view.Node(id) != nil {
+				reply.Found = append(reply.Found, p.Transport.Locate(id))
+			}
+		}
+	}
+	return reply, nil
+}
+
 func (p peer) Admit(ctx context.Context, req *wire.Join) (*wire.CatalogReply, error) {
 	b, err := p.attached()
 	if err != nil {

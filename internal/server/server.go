@@ -82,6 +82,7 @@ type Config struct {
 type Server struct {
 	Config
 	backend  atomic.Pointer[Backend]
+	serving  atomic.Bool
 	stopping atomic.Bool
 	calls    atomic.Int64
 	guests   atomic.Int64
@@ -120,11 +121,8 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// Attach makes the node ready.
-func (s *Server) Attach(b Backend) {
-	s.backend.Store(&b)
-	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_SERVING)
-}
+// Attach lets calls in.
+func (s *Server) Attach(b Backend) { s.backend.Store(&b) }
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {

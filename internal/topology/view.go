@@ -79,12 +79,31 @@ func (v *View) Table(id uint32) *api.Table { return v.tables[id] }
 // TableNamed returns the table that has a name now, or nil. It may be one that is being dropped.
 func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
 
-// NoTable says why TableNamed found nothing.
+// NoTable says why TableNamed found nothing. A provisional cluster cannot vouch that there is no such table.
 func (v *View) NoTable(name string) *api.Error {
 	if len(v.OnlyTables) > 0 && !slices.Contains(v.OnlyTables, name) {
 		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on a table named %.128q", name)
 	}
+	if v.Provisional() {
+		return api.Errorf(api.Error_UNAVAILABLE, "this node started a cluster by itself, and has had no table yet: "+
+			"create %.128q if the cluster is new, or start the other nodes if this one has lost its disk", name)
+	}
 	return api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", name)
+}
+
+// Provisional reports whether the cluster may have been bootstrapped by mistake, and has never had a table.
+func (v *View) Provisional() bool { return v.shards[api.CatalogShard].GetProvisional() }
+
+// Outgrew reports whether a node could bootstrap a second cluster without all of this one's nodes being blank.
+func (v *View) Outgrew(n *api.Node) bool {
+	if n.Founders == 0 {
+		return false
+	}
+	names := map[string]bool{} // A replaced store shares its name with its successor.
+	for _, other := range v.nodes {
+		names[other.Name] = true
+	}
+	return len(names) > int(n.Founders)
 }
 
 // Shard returns a shard, or nil.
@@ -110,6 +129,11 @@ func (v *View) Tables() []*api.Table { return sorted(v.tables) }
 
 // Shards returns all shards, by id.
 func (v *View) Shards() []*api.Shard { return sorted(v.shards) }
+
+// SameSettings reports whether two accounts of a node agree in all that its command line decides. Either may be nil.
+func SameSettings(a, b *api.Node) bool {
+	return a.GetAddress() == b.GetAddress() && a.GetHttpAddress() == b.GetHttpAddress() && a.GetZone() == b.GetZone() && a.GetFounders() == b.GetFounders()
+}
 
 // IndexNamed returns the newest build that has a name, or nil. It may be one that is being dropped.
 func IndexNamed(t *api.Table, name string) *api.Index {

@@ -27,6 +27,9 @@ func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
 	if err := conn.ReceiveGreeting(&hello); err != nil {
 		return err
 	}
+	if self, from := t.Identity(), hello.From; from.GetCluster() != self.Cluster && from.GetNode() != nil && hello.Name == self.Node.Name {
+		t.noteConflict(from)
+	}
 	c := t.newConnection(life, hangUp, conn)
 	if !t.accepts(&hello) {
 		return conn.SendGreeting(&wire.Welcome{Identity: t.Identity()})

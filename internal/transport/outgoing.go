@@ -76,6 +76,7 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 	c := p.borrow()
 	if c == nil {
 		if c, err = p.dial(); err != nil {
+			p.unreachable.Store(true)
 			return false, err
 		}
 		if theirs := p.borrow(); theirs != nil {
@@ -83,6 +84,7 @@ func (p *peer) connectAndSend() (connected bool, err error) {
 			c = theirs
 		}
 	}
+	p.unreachable.Store(false)
 	p.chosenAt = p.t.numbers.Add(1)
 	err = p.pump(c)
 	c.hangUp(err)
@@ -150,7 +152,7 @@ func (p *peer) dial() (_ *connection, err error) {
 // greet makes sure that the store at the other end is the one that was meant.
 func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
 	self := p.t.Identity()
-	if err := conn.SendGreeting(&wire.Hello{From: self, Node: node.Id, Store: node.Store}); err != nil {
+	if err := conn.SendGreeting(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store}); err != nil {
 		return err
 	}
 	var welcome wire.Welcome
@@ -158,11 +160,14 @@ func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
 		return err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()
-	if cluster == self.Cluster && found.GetId() != p.id && p.t.host.View().Node(found.GetId()) == nil {
-		p.t.Learn(found)
+	if found.GetId() != p.id && p.t.host.View().Node(found.GetId()) == nil {
+		p.t.Learn(welcome.Identity)
 	}
 	switch {
 	case cluster != 0 && cluster != self.Cluster:
+		if found.GetName() == node.Name {
+			p.t.noteConflict(welcome.Identity)
+		}
 		return fmt.Errorf("%s belongs to another cluster", node.Address)
 	case found.GetName() != node.Name:
 		return fmt.Errorf("%s is node %q", node.Address, found.GetName())

@@ -28,6 +28,8 @@ type peer struct {
 	// greeted is signalled when the peer is seen to be up, to cut a backoff short.
 	greeted chan struct{}
 	learned atomic.Pointer[sighting]
+	// unreachable is set while dials fail.
+	unreachable atomic.Bool
 
 	incoming struct {
 		sync.Mutex

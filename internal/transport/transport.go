@@ -44,8 +44,9 @@ type Transport struct {
 	crew   *crew.Crew
 	self   atomic.Pointer[wire.Identity]
 	// host is set once, before ready is closed.
-	host  Host
-	ready chan struct{}
+	host      Host
+	ready     chan struct{}
+	conflicts chan *wire.Identity
 	// numbers orders the connections.
 	numbers   atomic.Uint64
 	peers     sync.Map // node id to *peer
@@ -63,7 +64,7 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: crew.New(), ready: make(chan struct{})}
+	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: crew.New(), ready: make(chan struct{}), conflicts: make(chan *wire.Identity, 1)}
 	t.self.Store(self)
 	return t, nil
 }
@@ -115,9 +116,38 @@ func (t *Transport) Poll() { t.poller.Poll() }
 // Readable returns a channel that is signalled once Poll has something to do.
 func (t *Transport) Readable() <-chan struct{} { return t.poller.Readable() }
 
-// Learn notes where a node of this cluster has said that it is, for the catalog
-// may not know of it yet, or may list where it used to be.
-func (t *Transport) Learn(node *api.Node) { t.peer(node.Id).learn(node) }
+// Learn notes where a node has said that it is, for the catalog may not know of it yet,
+// or may list where it used to be. It reports whether that is another node of this cluster.
+func (t *Transport) Learn(other *wire.Identity) bool {
+	self, node := t.Identity(), other.GetNode()
+	listed := t.host.View().Node(node.GetId())
+	if other.GetCluster() != self.Cluster || node.GetId() == self.Node.Id || listed != nil && listed.Store != node.Store {
+		return false
+	}
+	t.peer(node.Id).learn(node)
+	return true
+}
+
+// Unreachable returns the listed nodes whose last dial failed.
+func (t *Transport) Unreachable() (nodes []uint32) {
+	for _, p := range t.peers.Range {
+		if p := p.(*peer); p.unreachable.Load() && p.listed() != nil {
+			nodes = append(nodes, p.id)
+		}
+	}
+	return nodes
+}
+
+// Conflicts yields nodes of other clusters: those that have dialled this node by its name, and
+// those that have answered under the name of a peer. Both recur, so only one is kept.
+func (t *Transport) Conflicts() <-chan *wire.Identity { return t.conflicts }
+
+func (t *Transport) noteConflict(other *wire.Identity) {
+	select {
+	case t.conflicts <- other:
+	default:
+	}
+}
 
 // Locate returns a node with the best address known for it, or nil.
 func (t *Transport) Locate(node uint32) *api.Node { return t.peer(node).locate() }

@@ -362,7 +362,7 @@ type Heartbeat struct {
 	Whole   bool      `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	Reports []*Report `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
 	Ended   []uint32  `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	// The node's addresses and zone, if its copy of the catalog has others.
+	// The node's addresses, zone and founders, if its copy of the catalog has others.
 	Moved         *api.Node    `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
 	Traffic       *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields

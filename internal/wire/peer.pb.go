@@ -30,7 +30,9 @@ type Identity struct {
 	Node    *api.Node              `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Run     uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
 	// The founders that a blank node was told of, sorted.
-	Founders      []string `protobuf:"bytes,4,rep,name=founders,proto3" json:"founders,omitempty"`
+	Founders []string `protobuf:"bytes,4,rep,name=founders,proto3" json:"founders,omitempty"`
+	// An operator has permitted this blank node's founders to bootstrap a cluster.
+	Initialized   bool `protobuf:"varint,15,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,11 +95,125 @@ func (x *Identity) GetFounders() []string {
 	return nil
 }
 
+func (x *Identity) GetInitialized() bool {
+	if x != nil {
+		return x.Initialized
+	}
+	return false
+}
+
+type DiscoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Identity              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The nodes that the caller cannot reach.
+	Wanted        []uint32 `protobuf:"varint,2,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscoverRequest) Reset() {
+	*x = DiscoverRequest{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscoverRequest) ProtoMessage() {}
+
+func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
+func (*DiscoverRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiscoverRequest) GetFrom() *Identity {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *DiscoverRequest) GetWanted() []uint32 {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+type DiscoverReply struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The wanted nodes, with the best addresses known for them.
+	Found         []*api.Node `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscoverReply) Reset() {
+	*x = DiscoverReply{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscoverReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscoverReply) ProtoMessage() {}
+
+func (x *DiscoverReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscoverReply.ProtoReflect.Descriptor instead.
+func (*DiscoverReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiscoverReply) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *DiscoverReply) GetFound() []*api.Node {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 // Hello opens a connection for frames.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Identity              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The id and store that the caller expects to find.
+	// The name, id and store that the caller expects to find.
+	Name          string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
 	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Store         uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -106,7 +222,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +234,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +247,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetFrom() *Identity {
@@ -139,6 +255,13 @@ func (x *Hello) GetFrom() *Identity {
 		return x.From
 	}
 	return nil
+}
+
+func (x *Hello) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 func (x *Hello) GetNode() uint32 {
@@ -166,7 +289,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +301,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +314,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Welcome) GetIdentity() *Identity {
@@ -220,7 +343,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +355,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +368,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Inspection) GetIdentity() *Identity {
@@ -279,7 +402,7 @@ type LostNodes struct {
 
 func (x *LostNodes) Reset() {
 	*x = LostNodes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +414,7 @@ func (x *LostNodes) String() string {
 func (*LostNodes) ProtoMessage() {}
 
 func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +427,7 @@ func (x *LostNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
 func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LostNodes) GetCluster() uint64 {
@@ -325,14 +448,22 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"{\n" +
+	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\x9d\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1a\n" +
-	"\bfounders\x18\x04 \x03(\tR\bfounders\"`\n" +
+	"\bfounders\x18\x04 \x03(\tR\bfounders\x12 \n" +
+	"\vinitialized\x18\x0f \x01(\bR\vinitialized\"X\n" +
+	"\x0fDiscoverRequest\x12-\n" +
+	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x16\n" +
+	"\x06wanted\x18\x02 \x03(\rR\x06wanted\"q\n" +
+	"\rDiscoverReply\x125\n" +
+	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12)\n" +
+	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"t\n" +
 	"\x05Hello\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x12\n" +
+	"\x04name\x18\x0f \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\"\\\n" +
 	"\aWelcome\x125\n" +
@@ -345,9 +476,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\";\n" +
 	"\tLostNodes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\x82\x02\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\xd0\x02\n" +
 	"\x04Peer\x12=\n" +
-	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12=\n" +
+	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
+	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
 	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12>\n" +
 	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x12<\n" +
 	"\x06GiveUp\x12\x1a.ledgerline.wire.LostNodes\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
@@ -364,38 +496,45 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Identity)(nil),      // 0: ledgerline.wire.Identity
-	(*Hello)(nil),         // 1: ledgerline.wire.Hello
-	(*Welcome)(nil),       // 2: ledgerline.wire.Welcome
-	(*Inspection)(nil),    // 3: ledgerline.wire.Inspection
-	(*LostNodes)(nil),     // 4: ledgerline.wire.LostNodes
-	(*api.Node)(nil),      // 5: ledgerline.v1.Node
-	(*Report)(nil),        // 6: ledgerline.wire.Report
-	(*emptypb.Empty)(nil), // 7: google.protobuf.Empty
-	(*Join)(nil),          // 8: ledgerline.wire.Join
-	(*CatalogReply)(nil),  // 9: ledgerline.wire.CatalogReply
+	(*Identity)(nil),        // 0: ledgerline.wire.Identity
+	(*DiscoverRequest)(nil), // 1: ledgerline.wire.DiscoverRequest
+	(*DiscoverReply)(nil),   // 2: ledgerline.wire.DiscoverReply
+	(*Hello)(nil),           // 3: ledgerline.wire.Hello
+	(*Welcome)(nil),         // 4: ledgerline.wire.Welcome
+	(*Inspection)(nil),      // 5: ledgerline.wire.Inspection
+	(*LostNodes)(nil),       // 6: ledgerline.wire.LostNodes
+	(*api.Node)(nil),        // 7: ledgerline.v1.Node
+	(*Report)(nil),          // 8: ledgerline.wire.Report
+	(*emptypb.Empty)(nil),   // 9: google.protobuf.Empty
+	(*Join)(nil),            // 10: ledgerline.wire.Join
+	(*CatalogReply)(nil),    // 11: ledgerline.wire.CatalogReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	5, // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
-	0, // 1: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
-	0, // 2: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
-	0, // 3: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
-	6, // 4: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
-	7, // 5: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
-	8, // 6: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	7, // 7: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	4, // 8: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
-	0, // 9: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	9, // 10: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	3, // 11: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	7, // 12: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
+	0,  // 1: ledgerline.wire.DiscoverRequest.from:type_name -> ledgerline.wire.Identity
+	0,  // 2: ledgerline.wire.DiscoverReply.identity:type_name -> ledgerline.wire.Identity
+	7,  // 3: ledgerline.wire.DiscoverReply.found:type_name -> ledgerline.v1.Node
+	0,  // 4: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
+	0,  // 5: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
+	0,  // 6: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
+	8,  // 7: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
+	9,  // 8: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	1,  // 9: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
+	10, // 10: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	9,  // 11: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	6,  // 12: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
+	0,  // 13: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 14: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	11, // 15: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	5,  // 16: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	9,  // 17: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -411,7 +550,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

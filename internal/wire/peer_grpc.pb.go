@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Peer_Identify_FullMethodName = "/ledgerline.wire.Peer/Identify"
+	Peer_Discover_FullMethodName = "/ledgerline.wire.Peer/Discover"
 	Peer_Admit_FullMethodName    = "/ledgerline.wire.Peer/Admit"
 	Peer_Inspect_FullMethodName  = "/ledgerline.wire.Peer/Inspect"
 	Peer_GiveUp_FullMethodName   = "/ledgerline.wire.Peer/GiveUp"
@@ -34,6 +35,8 @@ const (
 // the catalog to be up, except the first join of a store.
 type PeerClient interface {
 	Identify(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Identity, error)
+	// Discover trades addresses.
+	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverReply, error)
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(ctx context.Context, in *Join, opts ...grpc.CallOption) (*CatalogReply, error)
 	Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error)
@@ -52,6 +55,16 @@ func (c *peerClient) Identify(ctx context.Context, in *emptypb.Empty, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Identity)
 	err := c.cc.Invoke(ctx, Peer_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiscoverReply)
+	err := c.cc.Invoke(ctx, Peer_Discover_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +109,8 @@ func (c *peerClient) GiveUp(ctx context.Context, in *LostNodes, opts ...grpc.Cal
 // the catalog to be up, except the first join of a store.
 type PeerServer interface {
 	Identify(context.Context, *emptypb.Empty) (*Identity, error)
+	// Discover trades addresses.
+	Discover(context.Context, *DiscoverRequest) (*DiscoverReply, error)
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(context.Context, *Join) (*CatalogReply, error)
 	Inspect(context.Context, *emptypb.Empty) (*Inspection, error)
@@ -112,6 +127,9 @@ type UnimplementedPeerServer struct{}
 
 func (UnimplementedPeerServer) Identify(context.Context, *emptypb.Empty) (*Identity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
+}
+func (UnimplementedPeerServer) Discover(context.Context, *DiscoverRequest) (*DiscoverReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Discover not implemented")
 }
 func (UnimplementedPeerServer) Admit(context.Context, *Join) (*CatalogReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
@@ -157,6 +175,24 @@ func _Peer_Identify_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).Identify(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_Discover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Discover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Discover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Discover(ctx, req.(*DiscoverRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -225,6 +261,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Identify",
 			Handler:    _Peer_Identify_Handler,
+		},
+		{
+			MethodName: "Discover",
+			Handler:    _Peer_Discover_Handler,
 		},
 		{
 			MethodName: "Admit",

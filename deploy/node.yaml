@@ -7,4 +7,6 @@ listen: ":7100"
 http: ":7101"
 # The founders. Keep this list as it is when machines are added.
 peers: ["db1:7100", "db2:7100", "db3:7100"]
+# A node that has lost its disk waits for the cluster. Only `ledgerline init` starts one.
+join-only: true
 certs: /etc/ledgerline/certs

@@ -21,7 +21,8 @@ machines, and each file says how far to trust its own.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.
 - [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in.
-- [founding](founding.md): a cluster is founded once.
+- [founding](founding.md): a cluster is bootstrapped once, and its nodes find each other when all have moved.
+- [readiness](readiness.md): `/readyz` reads from a shard.
 - [placement](placement.md): where replicas go, and how they move.
 - [documents-and-keys](documents-and-keys.md): records stay bytes, and all numbers have one key encoding.
 

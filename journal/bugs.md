@@ -8,6 +8,9 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 
 | What was wrong | Why our tests missed it | The fix | What holds it |
 |---|---|---|---|
+| A cluster that grew from one node was bootstrapped again when that node lost its disk. The good nodes then refused to start, and advised emptying them. | Every test cluster named all its first nodes in `--peers`, and the simulation had no bootstrap at all. We had written the case down as "not covered", for three founders, and not seen that with one it is a single lost disk. | A blank founder listens for members, a mistaken cluster gives way, and `--join-only` with `ledgerline init` closes the rest ([founding](founding.md)). | Grown clusters in the simulation and in chaos; planted `founder-does-not-listen` and `second-cluster-stays`; `test/process/bootstrap_test.go` |
+| If all nodes came back at new addresses, catalog replicas that were not on founders never found each other. | No test moved more than the founders, whose addresses are on every command line. | Nodes pass addresses on while the catalog does not answer. | `TestEveryNodeComesBackAtANewAddress` |
+| `/readyz` said 200 on a node that could serve nothing. | Tests waited for 200, and asked for 503 only of a blank node. | It takes a successful read of some shard ([readiness](readiness.md)). | `TestANodeIsReadyJustWhileSomeShardAnswersThroughIt` |
 
 ## Found by the simulation
 

@@ -6,10 +6,31 @@ one day run on an empty folder, and must not found a second. This was settled by
 **The options.** An `init` command or a bootstrap flag is one more step, and a flag left in place is the very mistake to
 avoid. Founding by a majority of blank nodes lets two wiped founders out of three start afresh while the third has the data.
 We chose unanimity: the first founder founds only when every founder answers, and is blank. The price is that all founders
-must be up the first time. `internal/node/found.go` has the argument for crashes.
+must be up the first time. `internal/bootstrap` has the argument for crashes.
 
-**What it does not cover.** If every node in `--peers` loses its folder at once, they found a new cluster. Nodes that still
-have the old one refuse its frames, and at their next start say that their folder is from another cluster.
+**Where we were wrong.** We wrote that this fails only if every node in `--peers` loses its disk at once, and took that for three losses.
+A cluster that began as one node has one founder. It bootstrapped again within milliseconds, denied every record, and the two good nodes,
+whose only peer now had another cluster, refused to start. Someone attacking from outside found it.
+
+| Option | Verdict |
+|---|---|
+| Always require `init` | Closes it, but `ledgerline node --dir D` would no longer just start, and existing command lines would hang. Kept as the choice for production: `--join-only`. |
+| A bootstrap flag | Still the mistake above. The permission is a file in the data directory instead, so it is lost with the disk, and joining uses it up. |
+| Listen for members first | Taken. They redial at least every 500 ms, so 2 s is enough. Only a first start without `init` pays; `dev` uses `init`. A drained founder shared no shard and was never dialled, so the catalog's replicas now watch every node that could bootstrap. |
+| Bootstrap only when the first table is asked for | A fresh node could not answer `status` or `/readyz`, or make a key. We kept its one benefit: until its first table, a cluster that one node started unasked answers `unavailable` for any table. |
+| Always yield to the older cluster | It would take acknowledged writes out of service unasked, and let a cluster that still lists a retired machine take over that machine's next life. Only a cluster without tables yields. One with tables halts, durably, since a supervisor would otherwise serve it for half a second at each restart. |
+
+Which cluster is older is read from its id, which begins with the time of its bootstrap. A wrong clock can thus leave a second cluster
+that has tables running, or halt a founder of the first; it destroys nothing. What remains without `--join-only`: a founder on an empty disk, no member able to reach it,
+and a client that creates a table there. Those writes are kept, but in a cluster of their own. `status` and the log say so for as long as it could happen.
+
+The decisions are in `internal/bootstrap`, without I/O. 15% of the simulation's schedules grow from one node, as does chaos with an even seed. When they were planted,
+a founder that does not listen was caught by seed 41, and a second cluster that never yields by seed 153.
+
+**Every node at a new address.** Addresses are in the catalog, whose replicas need each other's to start. A node learned only those of its `--peers`, and of whoever
+dialled it, so two catalog replicas that were not founders never met. Gossip of all addresses all the time would cost a large cluster something for ever. Instead, only while
+the catalog does not answer, a node asks one peer and one other node, at most every 1.5 to 3 s once settled, where the nodes are that it cannot reach. It believes an address only after
+the node has answered there, so stale hearsay cannot displace a good one.
 
 **What else a folder can be.**
 
@@ -18,7 +39,7 @@ have the old one refuse its frames, and at their next start say that their folde
 | nothing | joins as a new store under its old name | Its answer, even while blank, tells the others to stop waiting for the old store. The catalog may need that to admit it. |
 | a store that has been replaced | moves it to `replaced-ID/` and joins as a new one | The cluster has already done without it. Nothing is deleted. |
 | an identity, but no log or no data | stops, and says so | It may be a volume that is not mounted. Rejoining would give up a store that is whole. |
-| another cluster's store | stops, if most of its other `--peers` agree | One stranger must not be able to stop a good node. |
+| another cluster's store | stops, if that is a cluster of one and most of its `--peers` have an older one | A peer's mistake must not be able to stop a good node. |
 
 **Memory.** To keep a small heap from being collected all the time we first used a ballast, on the belief that an untouched
 allocation takes no memory. With 100 nodes, one took 208 MiB where the median was 40, about the size of its ballast: the

@@ -36,6 +36,8 @@ type Config struct {
 	// Dir must not hold an earlier run.
 	Dir   string
 	Nodes int
+	// Founders, unless 0, is how many of them bootstrap the cluster. Run makes it 1 for even seeds.
+	Founders int
 	// Binary runs the nodes; by default, this process's own.
 	Binary string
 	// NodeFlags are added to each node's.
@@ -57,6 +59,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	cfg.ProxyClients = slices.ContainsFunc(faults, cutsClients)
+	if cfg.Founders == 0 && cfg.Workload.Seed%2 == 0 {
+		cfg.Founders = 1
+	}
 	done := 0
 	err = play(ctx, cfg, mixDemands, func(lab *Lab) error {
 		load, stop := context.WithCancel(ctx)

@@ -19,6 +19,9 @@ func (n *nemesis) emptyDisk() (string, func()) {
 		return "", nil
 	}
 	i := n.node()
+	if n.cfg.Founders == 1 && n.aim.IntN(2) == 0 {
+		i = 0 // Its command line names no other node.
+	}
 	n.damaged = time.Now()
 	n.Kill(i)
 	n.complain(os.RemoveAll(n.Cluster.Nodes()[i].Dir))

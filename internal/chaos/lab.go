@@ -50,7 +50,7 @@ func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *La
 	starting, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	lab.Cluster, err = local.Start(starting, local.Config{
-		Binary: cfg.Binary, Nodes: cfg.Nodes, Dir: filepath.Join(cfg.Dir, "cluster"), Args: lab.flags, Died: lab.died,
+		Binary: cfg.Binary, Nodes: cfg.Nodes, Founders: cfg.Founders, Dir: filepath.Join(cfg.Dir, "cluster"), Args: lab.flags, Died: lab.died,
 		Env: func(i int) []string { return []string{"LEDGERLINE_FAILPOINTS=" + lab.failpointFile(i)} },
 	})
 	if err != nil {

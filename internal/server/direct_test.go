@@ -28,6 +28,16 @@ type heldHost struct {
 	Host
 	mu   sync.Mutex
 	held []func(*wire.Reply)
+	// leaderless makes the node's own calls fail.
+	leaderless bool
+}
+
+func (h *heldHost) Call(_ uint32, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+	if h.leaderless {
+		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "no leader")})
+	} else {
+		done(&wire.Reply{})
+	}
 }
 
 func (*heldHost) Started() bool { return true }
@@ -212,7 +222,18 @@ func TestHealthFollowsTheNodesLife(t *testing.T) {
 	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	_, err := api.NewRecordsClient(conn).Get(t.Context(), &api.GetRequest{})
 	wantCode(t, err, api.Error_UNAVAILABLE)
-	s.Attach(Backend{Host: &heldHost{}})
+	host := &heldHost{}
+	s.Attach(Backend{Host: host})
+	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.WatchReadiness(once)
+	want(grpc_health_v1.HealthCheckResponse_SERVING)
+	host.leaderless = true
+	s.WatchReadiness(once)
+	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	host.leaderless = false
+	s.WatchReadiness(once)
 	want(grpc_health_v1.HealthCheckResponse_SERVING)
 	s.Withdraw()
 	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)

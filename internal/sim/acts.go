@@ -42,6 +42,8 @@ func (w *world) drawLoss() func() {
 		return w.oldDisk
 	case w.succession:
 		return oneOf(w.schedule, w.emptyDisk, w.emptyDisk, w.loseMachine)
+	case w.suspect.founders() > 0 && w.chance(70):
+		return w.emptyDisk
 	case w.act == 0 && w.chance(40):
 		return nil
 	}

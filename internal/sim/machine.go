@@ -35,6 +35,8 @@ type machine struct {
 	links   [maxMachines]link
 
 	joining bool
+	// blank is set while the sole founder looks for its cluster.
+	blank *blankStart
 	// dark says that the machine is off, so that nothing refuses connections.
 	dark bool
 	// held counts the faults that keep it down.
@@ -89,7 +91,7 @@ func (m *machine) image() *disk {
 func (m *machine) String() string { return fmt.Sprint("m", m.number) }
 
 func (m *machine) identity() *api.Node {
-	return &api.Node{Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String()}
+	return &api.Node{Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founders: m.founders()}
 }
 
 // boot starts the node, and first has it join if its disk is new.
@@ -100,6 +102,10 @@ func (m *machine) boot() {
 	run := m.rand.Uint64() | 1
 	if m.disk.node != 0 {
 		m.start(run)
+		return
+	}
+	if m.founders() > 0 {
+		m.findCluster(run)
 		return
 	}
 	m.join(run)

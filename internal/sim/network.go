@@ -52,6 +52,7 @@ func (p *process) Send(node uint32, frame []byte) {
 	switch q := to.process; {
 	case l.cut > 0, l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
+		p.dial(to)
 		p.later(p.latency(), func() { p.host.Replaced(node, q == nil) })
 		if q != nil && p.host.View().Node(q.node) == nil {
 			p.later(p.latency(), func() { p.host.Met(q.node) })

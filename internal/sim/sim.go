@@ -135,7 +135,9 @@ type settings struct {
 	// So many calls in a hundred take a detour, by way of any node.
 	detoured int
 	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
-	succession   bool
+	succession bool
+	// A grown cluster had one founder.
+	grown        bool
 	courierAbove int
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
 	checks replica.CheckOptions
@@ -167,6 +169,7 @@ func Run(seed uint64, story Story) (result Result) {
 		maxTombstones:      oneOf[uint64](s, 0, 2),
 		succession:         s.chance(8),
 		checks:             replica.CheckOptions{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
+		grown:              s.chance(15),
 	}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -186,6 +189,9 @@ func (w *world) play(calm func(*workload)) {
 	w.found()
 	load := newWorkload(w)
 	load.createTables()
+	if w.grown {
+		w.grow()
+	}
 	if !w.settle("at the start") {
 		return
 	}
@@ -219,9 +225,12 @@ func (w *world) found() {
 	for range oneOf(w.schedule, 3, 3, 4, 5) {
 		founders, runs = append(founders, w.newMachine().identity()), append(runs, w.rand.Uint64()|1)
 	}
+	if w.grown {
+		founders = founders[:1]
+	}
 	genesis := catalog.Genesis(1, founders, runs)
 	w.view, w.suspect = (&topology.View{}).Apply(genesis), w.nextSuspect()
-	for i, m := range w.machines {
+	for i, m := range w.machines[:len(founders)] {
 		m.disk.node, m.disk.view = genesis.Nodes[i].Id, genesis
 		m.start(runs[i])
 	}

@@ -67,7 +67,7 @@ func TestFoundingSurvivesACrashInTheMiddle(t *testing.T) {
 		deaf = append(deaf, run(t, with(n, "--peer-proxy", "127.0.0.1:1")...))
 	}
 	restart(t, cluster, 0)
-	eventually(t, "the founding", func() bool { return answers(nodes[0], "/readyz") == http.StatusOK })
+	eventually(t, "the founding", func() bool { return answers(nodes[0], "/metrics") == http.StatusOK })
 	founded, err := os.ReadFile(filepath.Join(nodes[0].Dir, "identity.json"))
 	must(t, err)
 	cluster.Kill(0)

@@ -1,0 +1,151 @@
+package process
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// grown starts a cluster that had its first node for its only founder, and fills it.
+func grown(t *testing.T, nodes int) (*local.Cluster, *client.Client) {
+	cluster := localtest.Start(t, local.Config{Nodes: nodes, Founders: 1})
+	c := connect(t, cluster)
+	fill(t, c, "records", 20)
+	awaitHealth(t, c, nodes)
+	return cluster, c
+}
+
+func getThrough(n local.Node, table string) int {
+	code, _ := request(http.DefaultClient, http.MethodPost, "http://"+n.HTTP+"/v1/tables/"+table+"/get", `{"key": {"id": 1}, "timeout_ms": 500}`)
+	return code
+}
+
+// awaitRejoin polls a node until it serves the records. It must never deny them meanwhile.
+func awaitRejoin(t *testing.T, n local.Node) {
+	t.Helper()
+	eventually(t, "the founder to rejoin", func() bool {
+		code := getThrough(n, "records")
+		if code == http.StatusNotFound {
+			t.Fatal("the founder denies a record")
+		}
+		return code == http.StatusOK
+	})
+}
+
+// Drained, it shares no shard with anybody, so nothing but its being a founder makes the others dial it.
+func TestASoleFounderThatLosesItsDiskRejoins(t *testing.T) {
+	t.Parallel()
+	cluster, c := grown(t, 4)
+	founder := cluster.Nodes()[0]
+	if notes := status(t, c).Notes; len(notes) != 1 || !strings.Contains(notes[0], "--join-only to node n1") {
+		t.Errorf("got the notes %q", notes)
+	}
+	_, err := c.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: founder.Name}})
+	must(t, err)
+	eventually(t, "the drain", func() bool { return status(t, c).Nodes[0].Replicas == 0 })
+	wipe(t, cluster, 0)
+	restart(t, cluster, 0)
+	awaitRejoin(t, founder)
+}
+
+// bootstrapAgain has the sole founder lose its disk while nobody can call it.
+func bootstrapAgain(t *testing.T, cluster *local.Cluster) local.Node {
+	founder := cluster.Nodes()[0]
+	cluster.Kill(1)
+	cluster.Kill(2)
+	wipe(t, cluster, 0)
+	restart(t, cluster, 0)
+	eventually(t, "a second cluster", func() bool { return answers(founder, "/readyz") == http.StatusOK })
+	return founder
+}
+
+func TestASecondClusterWithoutTablesDeniesNothingAndYields(t *testing.T) {
+	t.Parallel()
+	cluster, c := grown(t, 3)
+	founder := bootstrapAgain(t, cluster)
+	if code := getThrough(founder, "records"); code != http.StatusServiceUnavailable {
+		t.Errorf("a get gives %d", code)
+	}
+	restart(t, cluster, 1, 2)
+	awaitRejoin(t, founder)
+	awaitHealth(t, c, 3)
+	check(t, c, "records", 20)
+}
+
+func TestASecondClusterWithDataHaltsAndTheFirstGoesOn(t *testing.T) {
+	t.Parallel()
+	cluster, c := grown(t, 3)
+	founder := bootstrapAgain(t, cluster)
+	second := dial(t, client.Config{Addresses: []string{founder.GRPC}})
+	fill(t, second, "strays", 2)
+	if _, err := second.Table("absent").Get(t.Context(), row{}, &row{}); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("a cluster that has had a table says %v of another", err)
+	}
+
+	restart(t, cluster, 1, 2)
+	eventually(t, "the second cluster to halt", func() bool { return !cluster.Running(0) })
+	if !cluster.Running(1) || !cluster.Running(2) {
+		t.Fatal("a good node has stopped")
+	}
+	// It stays halted without another call, until the operator asks for its data.
+	cluster.Freeze(1)
+	cluster.Freeze(2)
+	run(t, founder.Argv...).refuses(t, "also belong to the older cluster")
+	cluster.Thaw(1)
+	cluster.Thaw(2)
+	kept := run(t, with(founder, "--join-only")...)
+	eventually(t, "the second cluster's data", func() bool { return getThrough(founder, "strays") == http.StatusOK })
+	must(t, kept.Process.Kill())
+	_ = kept.wait()
+
+	wipe(t, cluster, 0)
+	restart(t, cluster, 0)
+	awaitRejoin(t, founder)
+	check(t, c, "records", 20)
+}
+
+func TestANodeThatMayOnlyJoinBootstrapsOncePerInit(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return []string{"--join-only"} }})
+	n, binary := cluster.Nodes()[0], localtest.Binary(t)
+	run(t, binary, "init", n.Dir).refuses(t, "already belongs to a cluster")
+	wipe(t, cluster, 0)
+	restart(t, cluster, 0)
+	eventually(t, "the node to say that it waits", func() bool { return strings.Contains(logOf(n), "may only join") })
+	if code := getThrough(n, "records"); code != http.StatusServiceUnavailable {
+		t.Errorf("a get gives %d", code)
+	}
+	run(t, binary, "init", n.Dir).succeeds(t)
+	eventually(t, "a new cluster", func() bool { return getThrough(n, "records") == http.StatusNotFound })
+}
+
+// None of the catalog's replicas is on a founder, so none is at an address that another has been told.
+func TestEveryNodeComesBackAtANewAddress(t *testing.T) {
+	t.Parallel()
+	cluster, c := grown(t, 4)
+	_, err := c.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: "n1"}})
+	must(t, err)
+	eventually(t, "the drain", func() bool { return status(t, c).Nodes[0].Replicas == 0 })
+	nodes := cluster.Nodes()
+	addresses, release, err := local.FreeAddresses(len(nodes))
+	must(t, err)
+	t.Cleanup(release)
+	for i := range nodes {
+		cluster.Kill(i)
+	}
+	for i, n := range slices.Backward(nodes) { // The one that all know comes last.
+		argv := with(n, "--listen", addresses[i])
+		argv[slices.Index(argv, "--peers")+1] = addresses[0]
+		run(t, argv...)
+	}
+	c = dial(t, client.Config{Addresses: addresses})
+	awaitHealth(t, c, len(nodes))
+	check(t, c, "records", 20)
+}

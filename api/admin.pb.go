@@ -984,6 +984,336 @@ func (x *Drift) GetRefusal() string {
 	return ""
 }
 
+type RevocationLists struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// X.509 revocation lists that the cluster's CA has signed. They add to those
+	// that a node has: nothing takes a revocation back.
+	Pem           []byte `protobuf:"bytes,1,opt,name=pem,proto3" json:"pem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationLists) Reset() {
+	*x = RevocationLists{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationLists) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationLists) ProtoMessage() {}
+
+func (x *RevocationLists) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
+func (*RevocationLists) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RevocationLists) GetPem() []byte {
+	if x != nil {
+		return x.Pem
+	}
+	return nil
+}
+
+type RevokeReply struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodesTold uint32                 `protobuf:"varint,1,opt,name=nodes_told,json=nodesTold,proto3" json:"nodes_told,omitempty"`
+	// The names of the other nodes.
+	Unreached     []string `protobuf:"bytes,2,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeReply) Reset() {
+	*x = RevokeReply{}
+	mi := &file_api_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeReply) ProtoMessage() {}
+
+func (x *RevokeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
+func (*RevokeReply) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RevokeReply) GetNodesTold() uint32 {
+	if x != nil {
+		return x.NodesTold
+	}
+	return 0
+}
+
+func (x *RevokeReply) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+type AuditRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Refusals instead of changes.
+	Refusals bool `protobuf:"varint,1,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// How many of the newest entries: 100 by default, and 1,000 at most.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Unless empty, only entries whose time sorts before this text.
+	Before        string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_api_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AuditRequest) GetRefusals() bool {
+	if x != nil {
+		return x.Refusals
+	}
+	return false
+}
+
+func (x *AuditRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
+type AuditReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Entries []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The names of the nodes whose entries are missing.
+	Unreached     []string `protobuf:"bytes,2,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditReply) Reset() {
+	*x = AuditReply{}
+	mi := &file_api_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditReply) ProtoMessage() {}
+
+func (x *AuditReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
+func (*AuditReply) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AuditReply) GetEntries() []*AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *AuditReply) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+type AuditEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// RFC 3339 in UTC, by the node's clock. For a change, when it was requested.
+	Time string `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The API key or the certificate, by name.
+	Caller string `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The caller's address.
+	From   string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Action string `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
+	Detail string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	// "done", an error, or "requested" if the node has not recorded the end.
+	Outcome string `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// In a node's files, a change has one line before it and one after, with the same id.
+	Id string `protobuf:"bytes,8,opt,name=id,proto3" json:"id,omitempty"`
+	// How many refusals this entry stands for, which were too many to write out.
+	Omitted       uint64 `protobuf:"varint,9,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEntry) Reset() {
+	*x = AuditEntry{}
+	mi := &file_api_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntry) ProtoMessage() {}
+
+func (x *AuditEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
+func (*AuditEntry) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AuditEntry) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetOmitted() uint64 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -992,7 +1322,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1334,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1347,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type StatusReply struct {
@@ -1037,7 +1367,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1379,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1392,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -1127,7 +1457,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1469,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1482,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1203,7 +1533,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1545,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1558,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -1264,7 +1594,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1606,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1619,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -1329,7 +1659,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1671,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1684,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -1401,7 +1731,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1743,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1756,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GiveUpRequest) GetNode() string {
@@ -1445,7 +1775,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1787,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1800,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -1562,7 +1892,32 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
-	"\vUNINDEXABLE\x10\x03\"\x0f\n" +
+	"\vUNINDEXABLE\x10\x03\"#\n" +
+	"\x0fRevocationLists\x12\x10\n" +
+	"\x03pem\x18\x01 \x01(\fR\x03pem\"J\n" +
+	"\vRevokeReply\x12\x1d\n" +
+	"\n" +
+	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12\x1c\n" +
+	"\tunreached\x18\x02 \x03(\tR\tunreached\"X\n" +
+	"\fAuditRequest\x12\x1a\n" +
+	"\brefusals\x18\x01 \x01(\bR\brefusals\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\"_\n" +
+	"\n" +
+	"AuditReply\x123\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.v1.AuditEntryR\aentries\x12\x1c\n" +
+	"\tunreached\x18\x02 \x03(\tR\tunreached\"\xd4\x01\n" +
+	"\n" +
+	"AuditEntry\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\tR\x04time\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
+	"\x06caller\x18\x03 \x01(\tR\x06caller\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x16\n" +
+	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
+	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x18\n" +
+	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
+	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
+	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
 	"\rStatusRequest\"\x98\x02\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
@@ -1600,7 +1955,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\",\n" +
 	"\vGiveUpReply\x12\x1d\n" +
 	"\n" +
-	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\xf7\x03\n" +
+	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\xfe\x04\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -1608,7 +1963,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12W\n" +
 	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
 	"\x06Status\x12\x1c.ledgerline.v1.StatusRequest\x1a\x1a.ledgerline.v1.StatusReply\x12B\n" +
-	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReply\x12D\n" +
+	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12?\n" +
+	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -1623,7 +1980,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -1637,24 +1994,29 @@ var file_api_admin_proto_goTypes = []any{
 	(*VerifyRequest)(nil),        // 9: ledgerline.v1.VerifyRequest
 	(*VerifyReply)(nil),          // 10: ledgerline.v1.VerifyReply
 	(*Drift)(nil),                // 11: ledgerline.v1.Drift
-	(*StatusRequest)(nil),        // 12: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 13: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 14: ledgerline.v1.NodeStatus
-	(*Traffic)(nil),              // 15: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 16: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 17: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 18: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),          // 19: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 20: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),      // 21: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 22: ledgerline.v1.Index
-	(*Spread)(nil),               // 23: ledgerline.v1.Spread
-	(*Node)(nil),                 // 24: ledgerline.v1.Node
-	(*Shard)(nil),                // 25: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 26: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 27: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 28: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 29: ledgerline.v1.CheckReplicasReply
+	(*RevocationLists)(nil),      // 12: ledgerline.v1.RevocationLists
+	(*RevokeReply)(nil),          // 13: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 14: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 15: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 16: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 17: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 18: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 19: ledgerline.v1.NodeStatus
+	(*Traffic)(nil),              // 20: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 21: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 22: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 23: ledgerline.v1.GiveUpRequest
+	(*GiveUpReply)(nil),          // 24: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 25: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),      // 26: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 27: ledgerline.v1.Index
+	(*Spread)(nil),               // 28: ledgerline.v1.Spread
+	(*Node)(nil),                 // 29: ledgerline.v1.Node
+	(*Shard)(nil),                // 30: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 31: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 32: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 33: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 34: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -1663,42 +2025,47 @@ var file_api_admin_proto_depIdxs = []int32{
 	5,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
 	5,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
 	6,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	20, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	25, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	5,  // 7: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	21, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	26, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
 	5,  // 9: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	22, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	23, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	27, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	28, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
 	11, // 12: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
 	0,  // 13: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	14, // 14: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	17, // 15: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	8,  // 16: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	24, // 17: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	15, // 18: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	16, // 19: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	16, // 20: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	25, // 21: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	26, // 22: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	1,  // 23: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 24: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	5,  // 25: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	9,  // 26: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	27, // 27: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	12, // 28: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	18, // 29: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	28, // 30: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	7,  // 31: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	8,  // 32: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	10, // 33: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	29, // 34: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	13, // 35: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	19, // 36: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	30, // [30:37] is the sub-list for method output_type
-	23, // [23:30] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 14: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	19, // 15: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	22, // 16: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	8,  // 17: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	29, // 18: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	20, // 19: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	21, // 20: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	21, // 21: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	30, // 22: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	31, // 23: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	1,  // 24: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 25: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	5,  // 26: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	9,  // 27: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	32, // 28: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	17, // 29: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	23, // 30: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	12, // 31: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	14, // 32: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	33, // 33: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	7,  // 34: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	8,  // 35: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	10, // 36: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	34, // 37: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	18, // 38: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	24, // 39: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	13, // 40: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	15, // 41: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -1728,7 +2095,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

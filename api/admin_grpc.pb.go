@@ -26,6 +26,8 @@ const (
 	Admin_CheckReplicas_FullMethodName = "/ledgerline.v1.Admin/CheckReplicas"
 	Admin_Status_FullMethodName        = "/ledgerline.v1.Admin/Status"
 	Admin_GiveUp_FullMethodName        = "/ledgerline.v1.Admin/GiveUp"
+	Admin_Revoke_FullMethodName        = "/ledgerline.v1.Admin/Revoke"
+	Admin_Audit_FullMethodName         = "/ledgerline.v1.Admin/Audit"
 )
 
 // AdminClient is the client API for Admin service.
@@ -48,6 +50,11 @@ type AdminClient interface {
 	// GiveUp tells every reachable node to stop waiting for a node that is lost
 	// for good. The operator accepts that its writes may be lost with it.
 	GiveUp(ctx context.Context, in *GiveUpRequest, opts ...grpc.CallOption) (*GiveUpReply, error)
+	// Revoke gives every reachable node a list of revoked certificates. It works
+	// while the catalog is down, and the other nodes get the list when they return.
+	Revoke(ctx context.Context, in *RevocationLists, opts ...grpc.CallOption) (*RevokeReply, error)
+	// Audit reads the audit logs of all reachable nodes.
+	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReply, error)
 }
 
 type adminClient struct {
@@ -128,6 +135,26 @@ func (c *adminClient) GiveUp(ctx context.Context, in *GiveUpRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) Revoke(ctx context.Context, in *RevocationLists, opts ...grpc.CallOption) (*RevokeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeReply)
+	err := c.cc.Invoke(ctx, Admin_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AuditReply)
+	err := c.cc.Invoke(ctx, Admin_Audit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -148,6 +175,11 @@ type AdminServer interface {
 	// GiveUp tells every reachable node to stop waiting for a node that is lost
 	// for good. The operator accepts that its writes may be lost with it.
 	GiveUp(context.Context, *GiveUpRequest) (*GiveUpReply, error)
+	// Revoke gives every reachable node a list of revoked certificates. It works
+	// while the catalog is down, and the other nodes get the list when they return.
+	Revoke(context.Context, *RevocationLists) (*RevokeReply, error)
+	// Audit reads the audit logs of all reachable nodes.
+	Audit(context.Context, *AuditRequest) (*AuditReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -178,6 +210,12 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) GiveUp(context.Context, *GiveUpRequest) (*GiveUpReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method GiveUp not implemented")
+}
+func (UnimplementedAdminServer) Revoke(context.Context, *RevocationLists) (*RevokeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedAdminServer) Audit(context.Context, *AuditRequest) (*AuditReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -326,6 +364,42 @@ func _Admin_GiveUp_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevocationLists)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Revoke(ctx, req.(*RevocationLists))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Audit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Audit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Audit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Audit(ctx, req.(*AuditRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -360,6 +434,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GiveUp",
 			Handler:    _Admin_GiveUp_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _Admin_Revoke_Handler,
+		},
+		{
+			MethodName: "Audit",
+			Handler:    _Admin_Audit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -112,6 +112,16 @@ func (c *Client) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveU
 	return askFor(ctx, c, api.AdminClient.GiveUp, req)
 }
 
+// Revoke gives the nodes a list of revoked certificates, which the cluster's CA has signed.
+func (c *Client) Revoke(ctx context.Context, req *api.RevocationLists) (*api.RevokeReply, error) {
+	return askFor(ctx, c, api.AdminClient.Revoke, req)
+}
+
+// Audit returns the newest entries of the nodes' audit logs.
+func (c *Client) Audit(ctx context.Context, req *api.AuditRequest) (*api.AuditReply, error) {
+	return askFor(ctx, c, api.AdminClient.Audit, req)
+}
+
 func askFor[Request, Reply any](ctx context.Context, c *Client,
 	method func(api.AdminClient, context.Context, Request, ...grpc.CallOption) (Reply, error), req Request,
 ) (reply Reply, err error) {

@@ -226,6 +226,7 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	defer pump.Wait()
 	conn, err := l.client.openFramed(ctx, address, cluster)
 	if err == nil {
+		conn.EndWhenRevoked(ctx, hangUp)
 		l.open.Store(&connection{conn, l.queue})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
 		err = l.receive(conn)

@@ -1,16 +1,21 @@
-// Package certs makes and loads a cluster's certificates. They lie in one folder:
+// Package certs makes, loads and revokes a cluster's certificates. The operator keeps them in one folder:
 //
 //	ca.crt                 for every node and every client
-//	ca.key                 only for making more; keep it off the nodes
-//	node.crt, node.key     for the nodes, which show it to clients and to each other
+//	ca.key                 for making and revoking certificates; keep it off the nodes
 //	admin.crt, admin.key   for the operator: every right, even while the catalog is down
+//	nodes/HOST/            what one node needs: ca.crt, node.crt and node.key
+//	admins/NAME/           what one more operator needs: ca.crt, admin.crt and admin.key
+//	issued/                every certificate ever made, by serial number, and the keys of those renewed
+//	revoked.crl            the revocation list
 //
-// A certificate names its holder's role. Only a node's opens the calls between nodes.
+// A certificate names its holder and its holder's role. Only a node's opens the calls between nodes.
+// Nothing here destroys a certificate or a key, and nothing needs the catalog.
 package certs
 
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,12 +34,23 @@ const (
 	authority Role = "ca"
 )
 
-// RoleOf returns the role that the other end of a connection has proved.
-func RoleOf(conn *tls.ConnectionState) Role {
+// Shown returns the certificate that the other end of a connection has proved to hold, or nil.
+func Shown(conn *tls.ConnectionState) *x509.Certificate {
 	if conn == nil || len(conn.VerifiedChains) == 0 {
+		return nil
+	}
+	return conn.VerifiedChains[0][0]
+}
+
+// RoleOf returns the role that the other end of a connection has proved.
+func RoleOf(conn *tls.ConnectionState) Role { return RoleIn(Shown(conn)) }
+
+// RoleIn returns the role that a certificate names.
+func RoleIn(cert *x509.Certificate) Role {
+	if cert == nil {
 		return None
 	}
-	for _, unit := range conn.VerifiedChains[0][0].Subject.OrganizationalUnit {
+	for _, unit := range cert.Subject.OrganizationalUnit {
 		if role := Role(unit); role == Node || role == Admin {
 			return role
 		}
@@ -42,33 +58,28 @@ func RoleOf(conn *tls.ConnectionState) Role {
 	return None
 }
 
-// LoadNode returns a node's settings for its ports, and for dialling other nodes.
-func LoadNode(dir string) (serving, dialling *tls.Config, err error) {
-	if dialling, err = trust(dir); err != nil {
-		return nil, nil, err
+// Serial returns a certificate's serial number, as commands and logs show it.
+func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
+
+// Describe names a certificate for people.
+func Describe(cert *x509.Certificate) string {
+	if cert == nil {
+		return "missing certificate"
 	}
-	own, err := loadPair(dir, Node)
-	if err != nil {
-		return nil, nil, err
-	}
-	if _, err := own.Leaf.Verify(x509.VerifyOptions{Roots: dialling.RootCAs}); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w; make a new one with `ledgerline certs`", certFile(dir, Node), err)
-	}
-	dialling.Certificates = []tls.Certificate{own}
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: dialling.Certificates,
-		ClientCAs:    dialling.RootCAs,
-		ClientAuth:   tls.VerifyClientCertIfGiven,
-	}, dialling, nil
+	return fmt.Sprintf("%s certificate %s (%s)", RoleIn(cert), cert.Subject.CommonName, Serial(cert))
 }
 
-// LoadClient returns a client's settings, with the admin's certificate if the folder has it.
+// LoadClient returns a client's settings, with the admin's certificate if the folder
+// has it. If it has a revocation list, they refuse the nodes on that.
 func LoadClient(dir string) (*tls.Config, error) {
-	config, err := trust(dir)
+	t, err := loadTrust(dir)
 	if err != nil {
 		return nil, err
 	}
+	if _, err := t.learnFile(filepath.Join(dir, ListFile)); err != nil {
+		return nil, err
+	}
+	config := t.dialling()
 	if own, err := loadPair(dir, Admin); err == nil {
 		config.Certificates = []tls.Certificate{own}
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -77,34 +88,31 @@ func LoadClient(dir string) (*tls.Config, error) {
 	return config, nil
 }
 
-// trust returns settings that accept only the cluster's nodes as servers.
-func trust(dir string) (*tls.Config, error) {
-	text, err := os.ReadFile(certFile(dir, authority))
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", certFile(dir, authority))
-	}
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    roots,
-		VerifyConnection: func(conn tls.ConnectionState) error {
-			if RoleOf(&conn) != Node {
-				return errors.New("the server's certificate is not a node's")
-			}
-			return nil
-		},
-	}, nil
-}
-
 func loadPair(dir string, role Role) (tls.Certificate, error) {
 	pair, err := tls.LoadX509KeyPair(certFile(dir, role), keyFile(dir, role))
 	if err != nil {
 		return pair, fmt.Errorf("load the %s certificate from %s: %w", role, dir, err)
 	}
 	return pair, nil
+}
+
+// readCertificates returns the certificates in a file, of which there is at least one.
+func readCertificates(path string) (all []*x509.Certificate, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		all = append(all, cert)
+	}
+	if len(all) == 0 {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return all, nil
 }
 
 func certFile(dir string, role Role) string { return filepath.Join(dir, string(role)+".crt") }

@@ -2,12 +2,17 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/certs"
 )
@@ -18,31 +23,161 @@ const (
 )
 
 func certsCommand() *cobra.Command {
-	var dir string
 	cmd := &cobra.Command{
-		Use:   "certs HOST...",
-		Short: "Make the certificates that a cluster needs",
-		Long: `Makes a certificate for the nodes, valid for the given host names and addresses,
-and one for their administrator. Both last two years. The first run also makes
-the cluster's own CA. Later runs keep it, so run this again to renew, or for new
-hosts: the certificates that are in use stay valid.`,
+		Use:   "certs HOST[,OTHER-NAME]...",
+		Short: "Make, renew and revoke certificates",
+		Long: `Makes one certificate for each node, in nodes/HOST. HOST is the name or address that
+the node advertises; add after commas any others that clients use, such as a load
+balancer's. The first run also makes the cluster's CA, and your admin certificate.
+Certificates last two years. One that exists is never overwritten.
+
+Nodes at a loopback address can use the whole folder as their --certs.`,
 		Example: `  ledgerline certs db1.example.com db2.example.com db3.example.com
-  ledgerline certs --dir /secure/ledgerline '*.db.example.com'`,
+  ledgerline certs --dir /secure/ledgerline db4.example.com,10.0.0.4`,
 		Args: argsFrom(1, anyNumber),
-		RunE: func(cmd *cobra.Command, hosts []string) error {
-			if err := certs.Make(dir, hosts); err != nil {
+	}
+	cmd.AddCommand(adminCertCommand(), listCertsCommand(), renewCertsCommand(), revokeCertsCommand())
+	return withAuthority(cmd, certs.OpenOrCreate, func(p printer, ca *certs.Authority, hosts []string) error {
+		if ca.New {
+			p.say(`Made a new CA in %s:
+  ca.crt                for everyone; an application needs only this, and an API key
+  admin.crt, admin.key  for you, with every right: ledgerline status --certs %[1]s
+  ca.key                for making and revoking certificates; keep it off the nodes`, ca.Folder(certs.Admin, "admin"))
+		}
+		return addCerts(p, ca, certs.Node, hosts)
+	})
+}
+
+func adminCertCommand() *cobra.Command {
+	return withAuthority(&cobra.Command{
+		Use:     "admin NAME...",
+		Short:   "Make a certificate for another administrator",
+		Long:    "It has every right. The audit log shows its name, and it can be revoked alone.",
+		Example: "  ledgerline certs admin alice",
+		Args:    argsFrom(1, anyNumber),
+	}, certs.Open, func(p printer, ca *certs.Authority, names []string) error {
+		return addCerts(p, ca, certs.Admin, names)
+	})
+}
+
+func addCerts(p printer, ca *certs.Authority, role certs.Role, holders []string) error {
+	for _, holder := range holders {
+		names := strings.Split(holder, ",")
+		made, err := ca.Add(role, names...)
+		switch {
+		case err != nil:
+			return err
+		case made:
+			p.say("Made %s: give its three files to %s, as its --certs.", ca.Folder(role, names[0]), names[0])
+		default:
+			p.say("Kept %s, which has a certificate. For a new one: ledgerline certs renew %s", ca.Folder(role, names[0]), names[0])
+		}
+	}
+	return nil
+}
+
+func listCertsCommand() *cobra.Command {
+	return withAuthority(&cobra.Command{
+		Use:   "list",
+		Short: "List every certificate that the folder has made",
+		Args:  cobra.NoArgs,
+	}, certs.Open, func(p printer, ca *certs.Authority, _ []string) error {
+		all, err := ca.List()
+		if err != nil {
+			return err
+		}
+		rows := [][]any{{"SERIAL", "ROLE", "NAMES", "EXPIRES", "STATE"}}
+		for _, c := range all {
+			state := "current"
+			switch {
+			case c.Revoked:
+				state = "revoked"
+			case time.Now().After(c.NotAfter):
+				state = "expired"
+			case c.Renewed:
+				state = "renewed, but valid until revoked"
+			}
+			names := strings.Join(certs.Names(c.Certificate), ",")
+			rows = append(rows, []any{certs.Serial(c.Certificate), certs.RoleIn(c.Certificate), names, c.NotAfter.Format(time.DateOnly), state})
+		}
+		p.grid(rows)
+		return nil
+	})
+}
+
+func renewCertsCommand() *cobra.Command {
+	return withAuthority(&cobra.Command{
+		Use:   "renew NAME[,OTHER-NAME]...",
+		Short: "Give nodes or administrators a new certificate and key",
+		Long: `The old certificate and its key are kept in issued/, and stay valid until they are
+revoked. Copy the new files over a node's, and it takes them up within seconds,
+without a restart. A node keeps its other names, unless you give new ones.`,
+		Example: "  ledgerline certs renew db1.example.com db2.example.com admin",
+		Args:    argsFrom(1, anyNumber),
+	}, certs.Open, func(p printer, ca *certs.Authority, holders []string) error {
+		for _, holder := range holders {
+			old, err := ca.Renew(strings.Split(holder, ",")...)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), `Made in %s:
-  ca.crt                for everyone; an application needs only this, and an API key
-  node.crt, node.key    for the nodes: ledgerline node --certs FOLDER
-  admin.crt, admin.key  for you, with every right: ledgerline status --certs %[1]s
-  ca.key                for making more; keep it off the nodes
-`, dir)
-			return nil
-		},
+			p.say("Renewed %s. Once %s uses it, end the old one with: ledgerline certs revoke %s",
+				ca.Folder(certs.RoleIn(old), old.Subject.CommonName), old.Subject.CommonName, certs.Serial(old))
+		}
+		return nil
+	})
+}
+
+func revokeCertsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke SERIAL...",
+		Short: "Revoke certificates for good, also on connections that are open",
+		Long: `Adds certificates to revoked.crl in the --certs folder, which must have the CA's key,
+and gives that to the nodes. It works while the catalog is down. A node that does
+not answer gets the list from the others when it is back. It is safe to repeat.
+
+A node whose certificate is revoked is cut off until it is given a new one.
+The serial numbers are shown by "ledgerline certs list".`,
+		Example: "  ledgerline certs revoke 5f1c09a2b7d3e846",
+		Args:    argsFrom(1, anyNumber),
 	}
-	cmd.Flags().StringVar(&dir, "dir", "certs", "the folder to write to")
+	var lists []byte
+	// The list is written first, so that it can be copied to the nodes by hand if none answers.
+	cmd.PreRunE = func(cmd *cobra.Command, serials []string) error {
+		dir, _ := cmd.Flags().GetString("certs")
+		if dir == "" {
+			return errors.New("name the CA's folder with --certs")
+		}
+		ca, err := certs.Open(dir)
+		if err != nil {
+			return err
+		}
+		lists, err = ca.Revoke(serials...)
+		return err
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		reply, err := r.Revoke(ctx, &api.RevocationLists{Pem: lists})
+		if err != nil {
+			return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)
+		}
+		return r.show(reply, func() {
+			r.say("Revoked on %d nodes.", reply.NodesTold)
+			if len(reply.Unreached) > 0 {
+				r.say("Not reached: %s. Each gets the list once it reaches another node.", list(reply.Unreached))
+			}
+		})
+	})
+}
+
+// withAuthority gives a command the flag that names the CA's folder, and runs it with that open.
+func withAuthority(cmd *cobra.Command, open func(string) (*certs.Authority, error), run func(printer, *certs.Authority, []string) error) *cobra.Command {
+	dir := cmd.Flags().String("dir", cmp.Or(os.Getenv(certsVariable), "certs"), "the CA's folder, or set "+certsVariable)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ca, err := open(*dir)
+		if err != nil {
+			return err
+		}
+		return run(printer{out: cmd.OutOrStdout()}, ca, args)
+	}
 	return cmd
 }
 

@@ -49,6 +49,7 @@ func rootCommand() *cobra.Command {
 		drainCommand(),
 		giveUpCommand(),
 		apiKeyCommand(),
+		auditLogCommand(),
 	)
 	addGroup(root, "Read and write records:",
 		getCommand(),

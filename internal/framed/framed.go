@@ -19,6 +19,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/outbox"
 	"github.com/ledgerline/ledgerline/internal/poller"
 )
@@ -45,6 +46,7 @@ type Conn struct {
 
 	socket *socket
 	conn   net.Conn // the socket, or TLS over it
+	config *tls.Config
 	reader *bufio.Reader
 	// The message that is coming in, and how much of it has.
 	message []byte
@@ -68,7 +70,7 @@ func Open(ctx context.Context, raw net.Conn, from byte, address string, config *
 			config = config.Clone()
 			config.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		c.secure(tls.Client(c.socket, config))
+		c.secure(tls.Client(c.socket, config), config)
 	}
 	return c
 }
@@ -81,15 +83,25 @@ func Accept(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, *tls.
 		return c, nil, nil
 	}
 	secured := tls.Server(c.socket, config)
-	c.secure(secured)
+	c.secure(secured, config)
 	err := secured.Handshake()
 	return c, new(secured.ConnectionState()), err
 }
 
-func (c *Conn) secure(conn *tls.Conn) {
-	c.conn = conn
+func (c *Conn) secure(conn *tls.Conn, config *tls.Config) {
+	c.conn, c.config = conn, config
 	c.reader.Reset(conn)
 }
+
+// EndWhenRevoked calls end if the other end's certificate stops counting before the context ends. It follows the handshake.
+func (c *Conn) EndWhenRevoked(ctx context.Context, end context.CancelCauseFunc) {
+	if secured, ok := c.conn.(*tls.Conn); ok {
+		context.AfterFunc(ctx, certs.Recheck(c.config, secured.ConnectionState(), end))
+	}
+}
+
+// RemoteAddr returns the other end's address.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
 // Socket is for a poller to serve, once the greetings are over.
 func (c *Conn) Socket() *poller.Conn { return c.socket.Conn }

@@ -139,12 +139,22 @@ func (c *Cluster) start(ctx context.Context) error {
 
 func (c *Cluster) secure() (err error) {
 	if c.cfg.TLS {
-		if err := certs.Make(c.CertsDir(), []string{"127.0.0.1", "localhost"}); err != nil {
+		if err := makeCertificates(c.CertsDir()); err != nil {
 			return err
 		}
 		c.tls, err = certs.LoadClient(c.CertsDir())
 	}
 	c.prober = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.TLS()}}
+	return err
+}
+
+// makeCertificates makes one certificate for all the nodes, since they have one address.
+func makeCertificates(dir string) error {
+	ca, err := certs.OpenOrCreate(dir)
+	if err != nil {
+		return err
+	}
+	_, err = ca.Add(certs.Node, "127.0.0.1", "localhost")
 	return err
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/ledgerline/ledgerline/internal/audit"
+	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/host"
 	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
@@ -40,6 +42,9 @@ type Sources struct {
 	Engine interface{ Stats() pebblekv.Stats }
 	// Dir is the node's folder.
 	Dir string
+	// Either of these may be nil.
+	Certs *certs.Credentials
+	Audit *audit.Log
 }
 
 // Handler serves /metrics.
@@ -63,6 +68,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	scrape(out).shards(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
 	scrape(out).storage(c.Sources)
+	scrape(out).security(c.Sources)
 }
 
 type scrape chan<- prometheus.Metric

@@ -105,7 +105,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	defer c.Close()
 	n.transport.Attach(h)
 	pages := http.NewServeMux()
-	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Dir: n.Dir}))
+	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Dir: n.Dir, Certs: n.certs, Audit: n.audit}))
 	pages.Handle("GET /", console.Handler())
 	n.server.Attach(server.Backend{Host: h, Client: c, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)

@@ -5,11 +5,11 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/audit"
 	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/folder"
 	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
@@ -39,6 +40,9 @@ type node struct {
 	dialer    *transport.Dialer
 	transport *transport.Transport
 	server    *server.Server
+	audit     *audit.Log
+	// certs is nil without TLS.
+	certs *certs.Credentials
 	// ownAddress is where the gRPC port is bound.
 	ownAddress string
 	// replicas is how many the last saved view gives this node.
@@ -89,13 +93,6 @@ func runStore(ctx context.Context, cfg Config) error {
 
 // run opens the ports, and keeps them open for as long as the node lives.
 func (n *node) run(ctx context.Context) error {
-	var serving, dialling *tls.Config
-	if n.CertsDir != "" {
-		var err error
-		if serving, dialling, err = certs.LoadNode(n.CertsDir); err != nil {
-			return err
-		}
-	}
 	host, _ := os.Hostname()
 	grpcPort, err := n.listen("listen", n.Listen, n.Advertise, host)
 	if err != nil {
@@ -109,6 +106,11 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer httpPort.Close()
 
+	serving, dialling, err := n.loadCertificates(grpcPort, httpPort)
+	if err != nil {
+		return err
+	}
+	n.audit = audit.New(filepath.Join(n.Dir, "audit"), n.Name, n.Log)
 	n.ownAddress = grpcPort.Addr().String()
 	n.dialer = &transport.Dialer{Proxy: n.PeerProxy, TLS: dialling}
 	n.transport, err = transport.New(&wire.Identity{
@@ -125,8 +127,10 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.transport.Close()
-	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, TLS: serving, Log: n.Log})
+	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, TLS: serving, Certs: n.certs, Dir: n.Dir, AuditLog: n.audit, Log: n.Log})
 	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))
+
+	defer n.startSecurity()()
 
 	g, life := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.server.Serve(grpcPort, httpPort) })

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,10 +48,10 @@ func (s *Server) authorize(ctx context.Context, table string, right api.Grant_Ri
 	}
 	rights, refusal := callerOf(ctx).Rights(b.Host.View())
 	if refusal == nil {
-		refusal = rights.Check(table, right)
+		refusal = cmp.Or(s.awaitRevocations(ctx), s.checkCertificate(ctx), rights.Check(table, right))
 	}
 	if refusal != nil {
-		return nil, nil, refusal
+		return nil, nil, s.refuse(ctx, refusal)
 	}
 	return b, rights, nil
 }
@@ -63,16 +64,30 @@ func (s *Server) clientsDoor(ctx context.Context) (context.Context, error) {
 	for _, header := range metadata.ValueFromIncomingContext(ctx, "authorization") {
 		secret = bearerSecret(header)
 	}
-	ctx = s.withCaller(ctx, certs.RoleOf(connectionOf(ctx)), secret)
+	ctx = s.withCaller(withGRPCOrigin(ctx), certs.RoleOf(connectionOf(ctx)), secret)
 	_, _, err := s.authorize(ctx, access.AllTables, api.Grant_NONE)
 	return ctx, err
 }
 
 func (s *Server) nodesDoor(ctx context.Context) (context.Context, error) {
+	ctx = withGRPCOrigin(ctx)
+	refusal := s.checkCertificate(ctx)
 	if s.TLS != nil && certs.RoleOf(connectionOf(ctx)) != certs.Node {
-		return nil, api.Errorf(api.Error_FORBIDDEN, "only a node's certificate opens the calls between nodes")
+		refusal = api.Errorf(api.Error_FORBIDDEN, "only a node's certificate opens the calls between nodes")
+	}
+	if refusal != nil {
+		return nil, s.refuse(ctx, refusal)
 	}
 	return ctx, nil
+}
+
+func withGRPCOrigin(ctx context.Context) context.Context {
+	var address string
+	if p, ok := grpcpeer.FromContext(ctx); ok {
+		address = p.Addr.String()
+	}
+	method, _ := grpc.Method(ctx)
+	return withOrigin(ctx, address, method, connectionOf(ctx))
 }
 
 func connectionOf(ctx context.Context) *tls.ConnectionState {
@@ -176,7 +191,7 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 		if !basic {
 			secret = bearerSecret(r.Header.Get("Authorization"))
 		}
-		ctx := s.withCaller(r.Context(), certs.RoleOf(r.TLS), secret)
+		ctx := s.withCaller(withOrigin(r.Context(), r.RemoteAddr, r.URL.Path, r.TLS), certs.RoleOf(r.TLS), secret)
 		isRetry := func() bool { return httpapi.IsRetry(r) }
 		if _, _, err := s.authorize(ctx, access.AllTables, right); err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline: give an API key as the password"`)

@@ -16,8 +16,10 @@ func (s *Server) serveFramed(conn *transport.GuestConn) {
 	if conn.ReceiveGreeting(&hello) != nil {
 		return
 	}
-	ctx, end := context.WithCancelCause(s.withCaller(s.life, certs.RoleOf(conn.TLS), hello.ApiKey))
+	ctx := withOrigin(s.life, conn.RemoteAddr().String(), "native protocol", conn.TLS)
+	ctx, end := context.WithCancelCause(s.withCaller(ctx, certs.RoleOf(conn.TLS), hello.ApiKey))
 	defer end(nil)
+	conn.EndWhenRevoked(ctx, end)
 	g := &guest{outbox: conn.Outbox, enqueue: conn.Put, end: end}
 	if err := s.admitGuest(ctx, g, api.ClusterName(hello.Cluster)); err != nil {
 		_ = conn.SendGreeting(&api.DirectReply{Error: shard.AsError(err)})

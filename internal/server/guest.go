@@ -29,7 +29,9 @@ type guest struct {
 	host     Host
 	requests *metrics.Requests
 	caller   access.Caller
-	outbox   *outbox.Queue
+	// refuse notes a refusal in the audit log, and returns it.
+	refuse func(*api.Error) *api.Error
+	outbox *outbox.Queue
 	// enqueue has a reply of some size written into the outbox.
 	enqueue func(size int, fill func(message []byte))
 	end     context.CancelCauseFunc
@@ -57,6 +59,7 @@ func (s *Server) admitGuest(ctx context.Context, into *guest, clustersMeant ...s
 		return overloaded("this node has too many Direct streams and framed connections")
 	}
 	into.host, into.requests, into.caller = b.Host, b.Requests, callerOf(ctx)
+	into.refuse = func(err *api.Error) *api.Error { return s.refuse(ctx, err) }
 	return nil
 }
 
@@ -88,7 +91,10 @@ func (g *guest) refusal(req *api.DirectRequest) *api.Error {
 		return overloaded("this connection has too many requests in flight")
 	}
 	// This is asked anew each time, so that revoking a key also stops the guests that have it.
-	return g.caller.CheckDirect(g.host.View(), req)
+	if err := g.caller.CheckDirect(g.host.View(), req); err != nil {
+		return g.refuse(err)
+	}
+	return nil
 }
 
 // put serializes a reply straight into the next batch.

@@ -29,7 +29,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
 	// The API's methods check for themselves which table they are asked about.
-	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(gateway{records{Server: s}, admin{Server: s}}).ServeHTTP))
+	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(gateway{records{Server: s}, audited{admin{Server: s}}}).ServeHTTP))
 	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, pprof.Index))
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
@@ -45,6 +45,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		WriteTimeout:      httpWriteTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         s.watchHTTP(),
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 }
@@ -69,7 +70,7 @@ func (s *Server) holdAtStart(next http.Handler) http.Handler {
 // gateway gives the HTTP API the same methods that gRPC has.
 type gateway struct {
 	records
-	admin
+	audited
 }
 
 // Catalog returns the whole catalog. If that is down, it returns this node's copy with the error.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/audit"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -45,7 +46,10 @@ func (p peer) Admit(ctx context.Context, req *wire.Join) (*wire.CatalogReply, er
 			return &wire.CatalogReply{Node: node.Id, Delta: view.Whole()}, nil
 		}
 	}
-	return p.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: req}})
+	end := p.AuditLog.Begin(audit.Cluster, p.entry(ctx, "join_node", asJSON(req.Node)))
+	reply, err := p.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: req}})
+	end(err)
+	return reply, err
 }
 
 func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error) {

@@ -28,6 +28,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/audit"
+	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/metrics"
 	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -75,7 +77,11 @@ type Config struct {
 	Dialer    *transport.Dialer
 	// TLS, unless nil, secures both ports, and makes every caller need credentials.
 	TLS *tls.Config
-	Log *slog.Logger
+	// Certs are what TLS was made from. Revocations are saved in Dir.
+	Certs    *certs.Credentials
+	Dir      string
+	AuditLog *audit.Log
+	Log      *slog.Logger
 }
 
 // Server serves one node.
@@ -86,6 +92,9 @@ type Server struct {
 	stopping atomic.Bool
 	calls    atomic.Int64
 	guests   atomic.Int64
+
+	// These are closed by Attach, and after that by ShareRevocations.
+	hasBackend, askedPeers chan struct{}
 
 	// life ends the guests' framed connections.
 	life context.Context
@@ -100,8 +109,10 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, health: health.NewServer()}
 	s.life, s.end = context.WithCancel(context.Background())
+	s.hasBackend, s.askedPeers = make(chan struct{}), make(chan struct{})
+	s.Transport.OnRefusal(s.refuseHandshake)
 	s.grpc = grpc.NewServer(
-		grpc.Creds(rpc.Credentials(cfg.TLS)),
+		grpc.Creds(s.grpcCredentials()),
 		grpc.ForceServerCodecV2(rpc.Codec{}),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -112,7 +123,7 @@ func New(cfg Config) *Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	api.RegisterRecordsServer(registrar{s, s.clientsDoor}, records{Server: s})
-	api.RegisterAdminServer(registrar{s, s.clientsDoor}, admin{Server: s})
+	api.RegisterAdminServer(registrar{s, s.clientsDoor}, audited{admin{Server: s}})
 	wire.RegisterPeerServer(registrar{s, s.nodesDoor}, peer{Server: s})
 	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	grpc_health_v1.RegisterHealthServer(s.grpc, s.health)
@@ -122,7 +133,10 @@ func New(cfg Config) *Server {
 }
 
 // Attach lets calls in.
-func (s *Server) Attach(b Backend) { s.backend.Store(&b) }
+func (s *Server) Attach(b Backend) {
+	s.backend.Store(&b)
+	close(s.hasBackend)
+}
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {

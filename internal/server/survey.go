@@ -74,6 +74,12 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 func survey[Answer any](ctx context.Context, s *Server, nodes []*api.Node,
 	ask func(context.Context, *api.Node, wire.PeerClient) (Answer, bool),
 ) map[uint32]Answer {
+	return surveyWithin(ctx, s, nodes, surveyTimeout, ask)
+}
+
+func surveyWithin[Answer any](ctx context.Context, s *Server, nodes []*api.Node, timeout time.Duration,
+	ask func(context.Context, *api.Node, wire.PeerClient) (Answer, bool),
+) map[uint32]Answer {
 	var (
 		g       errgroup.Group
 		mu      sync.Mutex
@@ -82,7 +88,7 @@ func survey[Answer any](ctx context.Context, s *Server, nodes []*api.Node,
 	g.SetLimit(surveyWidth)
 	for _, node := range nodes {
 		g.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			return s.Dialer.Ask(s.Transport.Locate(node.Id).GetAddress(), func(peer wire.PeerClient) error {
 				if answer, ok := ask(ctx, node, peer); ok {

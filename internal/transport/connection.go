@@ -35,6 +35,7 @@ func (t *Transport) newConnection(life context.Context, hangUp context.CancelCau
 		number: t.numbers.Add(1), spoken: make(chan struct{}),
 	}
 	c.Writing = c.watch.sending
+	c.EndWhenRevoked(life, hangUp)
 	return c
 }
 

@@ -29,9 +29,12 @@ type GuestConn struct {
 func (t *Transport) acceptGuest(raw net.Conn, serving *tls.Config, serve func(*GuestConn), admitted func()) {
 	life, hangUp := context.WithCancel(t.crew.Life)
 	defer hangUp()
-	if conn, state, err := framed.Accept(life, raw, serving); err == nil {
-		serve(&GuestConn{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
+	conn, state, err := framed.Accept(life, raw, serving)
+	if err != nil {
+		t.refused(raw.RemoteAddr(), err)
+		return
 	}
+	serve(&GuestConn{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
 }
 
 // Serve follows the greetings. It has the loop call receive, which must not block, for

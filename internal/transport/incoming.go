@@ -17,11 +17,12 @@ func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
 	life, hangUp := context.WithCancelCause(t.crew.Life)
 	defer func() { hangUp(err) }()
 	conn, state, err := framed.Accept(life, raw, serving)
-	if err != nil {
-		return err
+	if err == nil && serving != nil && certs.RoleOf(state) != certs.Node {
+		err = &certs.RefusedError{Certificate: certs.Shown(state), Why: "is not a node's"}
 	}
-	if serving != nil && certs.RoleOf(state) != certs.Node {
-		return errors.New("it has no node's certificate")
+	if err != nil {
+		t.refused(raw.RemoteAddr(), err)
+		return err
 	}
 	var hello wire.Hello
 	if err := conn.ReceiveGreeting(&hello); err != nil {

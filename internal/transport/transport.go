@@ -16,6 +16,7 @@ package transport
 
 import (
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -39,10 +40,11 @@ type Host interface {
 
 // Transport is one node's end of all its connections.
 type Transport struct {
-	dialer *Dialer
-	log    *slog.Logger
-	crew   *crew.Crew
-	self   atomic.Pointer[wire.Identity]
+	dialer  *Dialer
+	log     *slog.Logger
+	crew    *crew.Crew
+	refused func(from net.Addr, err error)
+	self    atomic.Pointer[wire.Identity]
 	// host is set once, before ready is closed.
 	host      Host
 	ready     chan struct{}
@@ -65,9 +67,13 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 		return nil, err
 	}
 	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: crew.New(), ready: make(chan struct{}), conflicts: make(chan *wire.Identity, 1)}
+	t.refused = func(net.Addr, error) {}
 	t.self.Store(self)
 	return t, nil
 }
+
+// OnRefusal has a function told of each caller whose handshake fails. It must precede Divert.
+func (t *Transport) OnRefusal(tell func(from net.Addr, err error)) { t.refused = tell }
 
 // Identity returns who this node is.
 func (t *Transport) Identity() *wire.Identity { return t.self.Load() }

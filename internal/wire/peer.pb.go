@@ -448,7 +448,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\x9d\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\x9d\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
@@ -476,11 +476,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\";\n" +
 	"\tLostNodes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\xd0\x02\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\xe8\x03\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
-	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12>\n" +
+	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12U\n" +
+	"\x13ExchangeRevocations\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1e.ledgerline.v1.RevocationLists\x12?\n" +
+	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x12>\n" +
 	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x12<\n" +
 	"\x06GiveUp\x12\x1a.ledgerline.wire.LostNodes\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
@@ -498,18 +500,21 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Identity)(nil),        // 0: ledgerline.wire.Identity
-	(*DiscoverRequest)(nil), // 1: ledgerline.wire.DiscoverRequest
-	(*DiscoverReply)(nil),   // 2: ledgerline.wire.DiscoverReply
-	(*Hello)(nil),           // 3: ledgerline.wire.Hello
-	(*Welcome)(nil),         // 4: ledgerline.wire.Welcome
-	(*Inspection)(nil),      // 5: ledgerline.wire.Inspection
-	(*LostNodes)(nil),       // 6: ledgerline.wire.LostNodes
-	(*api.Node)(nil),        // 7: ledgerline.v1.Node
-	(*Report)(nil),          // 8: ledgerline.wire.Report
-	(*emptypb.Empty)(nil),   // 9: google.protobuf.Empty
-	(*Join)(nil),            // 10: ledgerline.wire.Join
-	(*CatalogReply)(nil),    // 11: ledgerline.wire.CatalogReply
+	(*Identity)(nil),            // 0: ledgerline.wire.Identity
+	(*DiscoverRequest)(nil),     // 1: ledgerline.wire.DiscoverRequest
+	(*DiscoverReply)(nil),       // 2: ledgerline.wire.DiscoverReply
+	(*Hello)(nil),               // 3: ledgerline.wire.Hello
+	(*Welcome)(nil),             // 4: ledgerline.wire.Welcome
+	(*Inspection)(nil),          // 5: ledgerline.wire.Inspection
+	(*LostNodes)(nil),           // 6: ledgerline.wire.LostNodes
+	(*api.Node)(nil),            // 7: ledgerline.v1.Node
+	(*Report)(nil),              // 8: ledgerline.wire.Report
+	(*emptypb.Empty)(nil),       // 9: google.protobuf.Empty
+	(*Join)(nil),                // 10: ledgerline.wire.Join
+	(*api.RevocationLists)(nil), // 11: ledgerline.v1.RevocationLists
+	(*api.AuditRequest)(nil),    // 12: ledgerline.v1.AuditRequest
+	(*CatalogReply)(nil),        // 13: ledgerline.wire.CatalogReply
+	(*api.AuditReply)(nil),      // 14: ledgerline.v1.AuditReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	7,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
@@ -523,15 +528,19 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	9,  // 8: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
 	1,  // 9: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
 	10, // 10: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	9,  // 11: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	6,  // 12: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
-	0,  // 13: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 14: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	11, // 15: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	5,  // 16: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	9,  // 17: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
+	11, // 11: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	12, // 12: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	9,  // 13: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	6,  // 14: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
+	0,  // 15: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 16: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	13, // 17: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	11, // 18: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	14, // 19: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	5,  // 20: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	9,  // 21: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

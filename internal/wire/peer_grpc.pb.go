@@ -8,6 +8,7 @@ package wire
 
 import (
 	context "context"
+	api "github.com/ledgerline/ledgerline/api"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -20,11 +21,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Identify_FullMethodName = "/ledgerline.wire.Peer/Identify"
-	Peer_Discover_FullMethodName = "/ledgerline.wire.Peer/Discover"
-	Peer_Admit_FullMethodName    = "/ledgerline.wire.Peer/Admit"
-	Peer_Inspect_FullMethodName  = "/ledgerline.wire.Peer/Inspect"
-	Peer_GiveUp_FullMethodName   = "/ledgerline.wire.Peer/GiveUp"
+	Peer_Identify_FullMethodName            = "/ledgerline.wire.Peer/Identify"
+	Peer_Discover_FullMethodName            = "/ledgerline.wire.Peer/Discover"
+	Peer_Admit_FullMethodName               = "/ledgerline.wire.Peer/Admit"
+	Peer_ExchangeRevocations_FullMethodName = "/ledgerline.wire.Peer/ExchangeRevocations"
+	Peer_Audit_FullMethodName               = "/ledgerline.wire.Peer/Audit"
+	Peer_Inspect_FullMethodName             = "/ledgerline.wire.Peer/Inspect"
+	Peer_GiveUp_FullMethodName              = "/ledgerline.wire.Peer/GiveUp"
 )
 
 // PeerClient is the client API for Peer service.
@@ -39,6 +42,9 @@ type PeerClient interface {
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverReply, error)
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(ctx context.Context, in *Join, opts ...grpc.CallOption) (*CatalogReply, error)
+	// ExchangeRevocations answers once the caller's lists are on disk.
+	ExchangeRevocations(ctx context.Context, in *api.RevocationLists, opts ...grpc.CallOption) (*api.RevocationLists, error)
+	Audit(ctx context.Context, in *api.AuditRequest, opts ...grpc.CallOption) (*api.AuditReply, error)
 	Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error)
 	GiveUp(ctx context.Context, in *LostNodes, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
@@ -81,6 +87,26 @@ func (c *peerClient) Admit(ctx context.Context, in *Join, opts ...grpc.CallOptio
 	return out, nil
 }
 
+func (c *peerClient) ExchangeRevocations(ctx context.Context, in *api.RevocationLists, opts ...grpc.CallOption) (*api.RevocationLists, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.RevocationLists)
+	err := c.cc.Invoke(ctx, Peer_ExchangeRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) Audit(ctx context.Context, in *api.AuditRequest, opts ...grpc.CallOption) (*api.AuditReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.AuditReply)
+	err := c.cc.Invoke(ctx, Peer_Audit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Inspection)
@@ -113,6 +139,9 @@ type PeerServer interface {
 	Discover(context.Context, *DiscoverRequest) (*DiscoverReply, error)
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(context.Context, *Join) (*CatalogReply, error)
+	// ExchangeRevocations answers once the caller's lists are on disk.
+	ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error)
+	Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error)
 	Inspect(context.Context, *emptypb.Empty) (*Inspection, error)
 	GiveUp(context.Context, *LostNodes) (*emptypb.Empty, error)
 	mustEmbedUnimplementedPeerServer()
@@ -133,6 +162,12 @@ func (UnimplementedPeerServer) Discover(context.Context, *DiscoverRequest) (*Dis
 }
 func (UnimplementedPeerServer) Admit(context.Context, *Join) (*CatalogReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
+}
+func (UnimplementedPeerServer) ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeRevocations not implemented")
+}
+func (UnimplementedPeerServer) Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
 }
 func (UnimplementedPeerServer) Inspect(context.Context, *emptypb.Empty) (*Inspection, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
@@ -215,6 +250,42 @@ func _Peer_Admit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ExchangeRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.RevocationLists)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ExchangeRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ExchangeRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ExchangeRevocations(ctx, req.(*api.RevocationLists))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_Audit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.AuditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Audit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Audit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Audit(ctx, req.(*api.AuditRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
@@ -269,6 +340,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Admit",
 			Handler:    _Peer_Admit_Handler,
+		},
+		{
+			MethodName: "ExchangeRevocations",
+			Handler:    _Peer_ExchangeRevocations_Handler,
+		},
+		{
+			MethodName: "Audit",
+			Handler:    _Peer_Audit_Handler,
 		},
 		{
 			MethodName: "Inspect",

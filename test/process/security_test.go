@@ -50,6 +50,10 @@ func TestSecurity(t *testing.T) {
 	t.Run("calls between nodes", s.callsBetweenNodes)
 	t.Run("revoking", s.revoking)
 	t.Run("secrets", s.secrets)
+	t.Run("a key for metrics", s.keyForMetrics)
+	t.Run("other tables are hidden", s.otherTablesAreHidden)
+	t.Run("expiry", s.expiry)
+	t.Run("audit", s.audit)
 }
 
 func (s *secured) cli(t *testing.T, args ...string) string {
@@ -174,10 +178,9 @@ func (s *secured) strangers(t *testing.T) {
 
 	dir := t.TempDir()
 	run(t, localtest.Binary(t), "certs", "--dir", dir, "127.0.0.1").succeeds(t)
-	_, foreign, err := certs.LoadNode(dir)
-	must(t, err)
+	foreign := asNode(t, dir)
 	forged := s.TLS()
-	forged.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreign.Certificates[0], nil }
+	forged.GetClientCertificate = foreign.GetClientCertificate
 	for name, config := range map[string]*tls.Config{"no TLS": nil, "another CA": foreign, "a certificate from another CA": forged} {
 		if _, err := wire.NewPeerClient(s.grpc(t, config)).Identify(ctx, &emptypb.Empty{}); err == nil || rpc.FromStatus(err) != nil {
 			t.Errorf("with %s, the handshake did not fail: %v", name, err)
@@ -214,11 +217,16 @@ func (s *secured) callsBetweenNodes(t *testing.T) {
 			t.Errorf("a connection for frames is answered with %s", name)
 		}
 	}
-	_, node, err := certs.LoadNode(s.CertsDir())
-	must(t, err)
-	if !s.welcomes(t, node) {
+	if !s.welcomes(t, asNode(t, s.CertsDir())) {
 		t.Error("a connection for frames is not answered with a node's certificate")
 	}
+}
+
+// asNode returns the settings with which a node on loopback dials.
+func asNode(t *testing.T, dir string) *tls.Config {
+	own, err := certs.LoadNode(dir, "127.0.0.1")
+	must(t, err)
+	return own.Dialling()
 }
 
 // welcomes reports whether an empty Hello gets any answer.

@@ -1,0 +1,110 @@
+// Package audit keeps a node's record of who changed what through it, and of whom it refused.
+//
+// The record is lines of JSON in the node's own folder, so it needs no catalog. It promises that
+//   - a change is on disk before it is attempted, and its outcome follows under the same id;
+//   - noting a refusal never waits for the disk, and what is not written out is counted;
+//   - it takes at most 96 MiB. Each Topic has files of its own, so that a caller who can
+//     only be refused, or only change one table, cannot push out the record of anything more.
+//
+// If the disk refuses an entry, it goes to the process's log and the change goes on:
+// an operator must be able to drop a table from a full disk.
+package audit
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// Topic is a kind of entry, and the name of its files.
+type Topic string
+
+// The topics.
+const (
+	// Cluster is for changes to keys, certificates and nodes.
+	Cluster Topic = "cluster"
+	// Schemas is for changes to tables and indexes.
+	Schemas  Topic = "schemas"
+	refusals Topic = "refusals"
+)
+
+// The outcomes that are not errors.
+const (
+	Done = "done"
+	// Requested is left standing if the node stopped before it knew.
+	Requested = "requested"
+)
+
+// timeLayout has a fixed width, so that times sort as text.
+const timeLayout = "2006-01-02T15:04:05.000000Z"
+
+// maxFieldBytes bounds what a caller can put in an entry.
+const maxFieldBytes = 2048
+
+// Stamp writes a time as entries have it.
+func Stamp(t time.Time) string { return t.UTC().Format(timeLayout) }
+
+// Log is one node's audit log. A nil Log records nothing.
+type Log struct {
+	dir, node string
+	process   *slog.Logger
+
+	// files is held to write or rotate any of them.
+	files    sync.Mutex
+	refusals limiter
+
+	unwritten atomic.Uint64
+}
+
+// New returns the log of a named node, in a folder that it makes when it first writes.
+func New(dir, node string, process *slog.Logger) *Log {
+	return &Log{dir: dir, node: node, process: process}
+}
+
+// Begin records a change that is about to be attempted. Its outcome must be given to end.
+func (l *Log) Begin(topic Topic, change *api.AuditEntry) (end func(error)) {
+	change.Id, change.Outcome = rand.Text()[:12], Requested
+	l.record(topic, change)
+	return func(err error) {
+		outcome := change.CloneVT()
+		outcome.Outcome = Done
+		if err != nil {
+			outcome.Outcome = err.Error()
+		}
+		l.record(topic, outcome)
+	}
+}
+
+// Note records a change that has happened.
+func (l *Log) Note(topic Topic, change *api.AuditEntry) {
+	change.Outcome = Done
+	l.record(topic, change)
+}
+
+func (l *Log) record(topic Topic, entry *api.AuditEntry) {
+	if l != nil {
+		l.write(topic, l.complete(entry))
+	}
+}
+
+func (l *Log) complete(entry *api.AuditEntry) *api.AuditEntry {
+	if entry.Time == "" {
+		entry.Time = Stamp(time.Now())
+	}
+	entry.Node = l.node
+	for _, field := range []*string{&entry.Caller, &entry.Action, &entry.Detail, &entry.Outcome} {
+		if len(*field) > maxFieldBytes {
+			*field = (*field)[:maxFieldBytes] + "..."
+		}
+	}
+	return entry
+}
+
+// Counts returns how many callers have been refused, and how many entries the disk has not taken.
+func (l *Log) Counts() (refused, unwritten uint64) {
+	return l.refusals.total.Load(), l.unwritten.Load()
+}

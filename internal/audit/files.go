@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// A topic has TOPIC.log, and before that TOPIC.log.1 and so on.
+const (
+	filesPerTopic = 4
+	maxFileBytes  = 8 << 20
+)
+
+// The number of entries in one reply.
+const (
+	defaultLimit = 100
+	maxLimit     = 1000
+)
+
+func (l *Log) path(topic Topic, age int) string {
+	path := filepath.Join(l.dir, string(topic)+".log")
+	if age == 0 {
+		return path
+	}
+	return fmt.Sprintf("%s.%d", path, age)
+}
+
+func (l *Log) write(topic Topic, entries ...*api.AuditEntry) {
+	var lines []byte
+	for _, entry := range entries {
+		line, _ := json.Marshal(entry) // Strings and numbers cannot fail.
+		lines = append(append(lines, line...), '\n')
+	}
+	l.files.Lock()
+	defer l.files.Unlock()
+	if err := errors.Join(l.makeRoom(topic, len(lines)), appendLines(l.path(topic, 0), lines)); err != nil {
+		l.unwritten.Add(uint64(len(entries)))
+		l.process.Error("the audit log cannot be written", "error", err, "entries", string(lines))
+	}
+}
+
+func (l *Log) makeRoom(topic Topic, size int) error {
+	info, err := os.Stat(l.path(topic, 0))
+	if err != nil {
+		return os.MkdirAll(l.dir, 0o700)
+	}
+	if info.Size()+int64(size) < maxFileBytes {
+		return nil
+	}
+	for age := filesPerTopic - 1; age > 0; age-- {
+		if err := os.Rename(l.path(topic, age-1), l.path(topic, age)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendLines opens the file each time, so a tool that ships logs may move it away.
+func appendLines(path string, lines []byte) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	// A crash or a full disk may have left half a line, which must not spoil the next.
+	last := []byte{'\n'}
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		_, _ = file.ReadAt(last, info.Size()-1)
+	}
+	if last[0] != '\n' {
+		lines = append([]byte{'\n'}, lines...)
+	}
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Read returns the newest entries that a request asks for, oldest first, and each change once.
+func (l *Log) Read(req *api.AuditRequest) (entries []*api.AuditEntry, err error) {
+	topics := []Topic{Cluster, Schemas}
+	if req.Refusals {
+		l.flush(false)
+		topics = []Topic{refusals}
+	}
+	for _, topic := range topics {
+		for age := filesPerTopic - 1; age >= 0; age-- {
+			err := scan(l.path(topic, age), func(entry *api.AuditEntry) {
+				if req.Before == "" || entry.Time < req.Before {
+					entries = append(entries, entry)
+				}
+				if len(entries) > 4*maxLimit {
+					entries = Newest(entries, req)
+				}
+			})
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+		}
+	}
+	return Newest(entries, req), nil
+}
+
+func scan(path string, each func(*api.AuditEntry)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	lines.Buffer(nil, maxFileBytes)
+	for lines.Scan() {
+		if entry := new(api.AuditEntry); json.Unmarshal(lines.Bytes(), entry) == nil {
+			each(entry)
+		}
+	}
+	return lines.Err()
+}
+
+// Newest sorts entries by time, lets each outcome stand for its request, and keeps as many as were asked for.
+func Newest(entries []*api.AuditEntry, req *api.AuditRequest) []*api.AuditEntry {
+	ended := map[string]bool{}
+	for _, entry := range entries {
+		if entry.Outcome != Requested {
+			ended[entry.Id] = true
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(e *api.AuditEntry) bool { return e.Outcome == Requested && ended[e.Id] })
+	slices.SortStableFunc(entries, func(a, b *api.AuditEntry) int { return cmp.Compare(a.Time, b.Time) })
+	limit := int(min(cmp.Or(req.Limit, defaultLimit), maxLimit))
+	return entries[max(0, len(entries)-limit):]
+}

@@ -1,0 +1,131 @@
+package process
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+// These are parts of TestSecurity, and share its cluster.
+
+func (s *secured) withKey(key, call, body string) (int, string) {
+	return s.http(s.anonymous, 0, call, body, "Authorization", "Bearer "+key)
+}
+
+func (s *secured) keyForMetrics(t *testing.T) {
+	key := s.cli(t, "api-key", "create", "scraper", "*:metrics")
+	code, text := s.withKey(key, "GET /metrics", "")
+	for _, series := range []string{`expiry_timestamp_seconds{certificate="node"}`, `expiry_timestamp_seconds{certificate="ca"}`, "access_refusals_total"} {
+		if code != http.StatusOK || !strings.Contains(text, series) {
+			t.Errorf("scraping gives %d, and should show %s", code, series)
+		}
+	}
+	for _, call := range []string{"POST /v1/tables/orders/scan", "GET /v1/tables", "GET /v1/status", "GET /", "GET /debug/pprof/heap", "GET /metrics/"} {
+		if code, text := s.withKey(key, call, "{}"); code != http.StatusForbidden {
+			t.Errorf("%s: got %d: %.200s", call, code, text)
+		}
+	}
+	want(t, "a framed connection", s.greet(t, s.anonymous, key), client.ErrForbidden)
+}
+
+func (s *secured) otherTablesAreHidden(t *testing.T) {
+	ctx, key := t.Context(), s.keys["orders:admin"]
+	owner, admin := s.client(t, key), connect(t, s.Cluster)
+	fill(t, admin, "payroll", 1) // The owner hears of this one by a delta, and of accounts in a whole copy.
+	whole, err := owner.Catalog(ctx)
+	must(t, err)
+	shown := whole.String()
+	for _, call := range []string{"GET /v1/tables", "GET /v1/status", "GET /metrics", "GET /", "GET /readyz/cluster"} {
+		_, text := s.withKey(key, call, "")
+		shown += text
+	}
+	if strings.Contains(shown, "payroll") || strings.Contains(shown, "accounts") || !strings.Contains(shown, "orders") {
+		t.Errorf("a key for orders is shown:\n%s", shown)
+	}
+	for _, call := range []string{"GET /v1/tables/%s", "GET /v1/tables/%s/indexes", "GET /v1/tables/%s/indexes/by_email", "DELETE /v1/tables/%s"} {
+		code, present := s.withKey(key, fmt.Sprintf(call, "accounts"), "")
+		_, absent := s.withKey(key, fmt.Sprintf(call, "absent"), "")
+		if code != http.StatusForbidden || strings.ReplaceAll(present, "accounts", "absent") != absent {
+			t.Errorf("%s tells whether a table exists: %d, %s and %s", call, code, present, absent)
+		}
+	}
+	whole, err = admin.Catalog(ctx)
+	must(t, err)
+	if len(whole.ApiKeys) == 0 || slices.ContainsFunc(whole.ApiKeys, func(k *api.APIKey) bool { return k.Hash != nil }) {
+		t.Errorf("the admin sees the keys as %v", whole.ApiKeys)
+	}
+}
+
+func (s *secured) expiry(t *testing.T) {
+	lasting := s.client(t, s.cli(t, "api-key", "create", "lasting", "orders:read", "--expires", "1d"))
+	brief := s.cli(t, "api-key", "create", "fleeting", "orders:read", "--expires", "1s")
+	eventually(t, "the key to expire", func() bool {
+		code, text := s.withKey(brief, "GET /v1/tables", "")
+		return code == http.StatusUnauthorized && strings.Contains(text, "expired")
+	})
+	want(t, "a framed connection", s.greet(t, s.anonymous, brief), client.ErrUnauthenticated)
+	check(t, lasting, "orders", 1)
+	if listed := s.cli(t, "api-key", "list"); strings.Count(listed, "(expired)") != 1 {
+		t.Errorf("the keys are:\n%s", listed)
+	}
+}
+
+// audited reports whether `ledgerline audit` has an entry that holds all of some texts.
+func (s *secured) audited(t *testing.T, refusals bool, texts ...string) bool {
+	// The entries follow any note about nodes that are down.
+	output := s.cli(t, "audit", "--json", "--limit=1000", fmt.Sprintf("--refusals=%v", refusals))
+	var reply api.AuditReply
+	must(t, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &reply))
+	if strings.Contains(output, "llk_") {
+		t.Errorf("the audit log shows a secret:\n%s", output)
+	}
+	return slices.ContainsFunc(reply.Entries, func(e *api.AuditEntry) bool {
+		line := strings.Join([]string{e.Caller, e.From, e.Action, e.Detail, e.Outcome}, " ")
+		return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(line, text) })
+	})
+}
+
+func (s *secured) audit(t *testing.T) {
+	operator := s.client(t, s.keys["*:admin"])
+	_, err := operator.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: "n1"}})
+	want(t, "draining one node of three", err, client.ErrInvalid)
+	_, err = operator.GiveUp(t.Context(), &api.GiveUpRequest{Node: "nobody"})
+	want(t, "giving up no node", err, client.ErrNotFound)
+	for _, texts := range [][]string{
+		{"key orders-admin", "127.0.0.1:", "create_index", "by_a", "done"},
+		{"key all-admin", "create_table", "more"},
+		{"admin certificate admin", "create_api_key", "brief", "orders:read", "done"},
+		{"admin certificate admin", "revoke_api_key brief"},
+		{"key all-admin", "drain_node n1", "add a node first"},
+		{"key all-admin", "give_up", "nobody"},
+		{"node certificate", "start_node"},
+	} {
+		if !s.audited(t, false, texts...) {
+			t.Errorf("no change is recorded with %q", texts)
+		}
+	}
+	for _, texts := range [][]string{{"no credentials", "127.0.0.1:", "/v1/tables/orders/get"}, {"unknown key"}, {"key orders-read", "orders:write"}} {
+		if !s.audited(t, true, texts...) {
+			t.Errorf("no refusal is recorded with %q", texts)
+		}
+	}
+	_, err = s.client(t, s.keys["*:read"]).Audit(t.Context(), &api.AuditRequest{})
+	want(t, "reading the audit log without the admin right", err, client.ErrForbidden)
+}
+
+func TestMakingAKeyWithoutTLSSaysThatItProtectsNothing(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	output := run(t, localtest.Binary(t), "api-key", "create", "shop", "orders:read", "--addr", cluster.Addresses()[0], "--timeout", "1m").succeeds(t)
+	if !strings.Contains(output, "protects nothing") {
+		t.Errorf("it says only:\n%s", output)
+	}
+}

@@ -1,0 +1,156 @@
+// Package quota shares what a node has only so much of (memory, connections, places
+// at a shard) among those who call it, so that nobody can take all of anything.
+//
+// There is one rule, the dynamic threshold that switches use for their buffers: an account
+// may hold at most three times what is still free. So one account alone gets three quarters,
+// k greedy ones leave 1/(3k+1) free, and most of that is there for the next to come.
+// Nothing is set aside or configured for an account, and one that holds nothing costs nothing.
+package quota
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// An account may hold so many times what is free,
+	threshold = 3
+	// and so many with what cannot be refused.
+	overdraftThreshold = 7
+	// An account is light if it holds less than the mean, divided by this.
+	lightDivisor = 4
+)
+
+// Account is who is charged: an API key, or the address of a caller that has none.
+// The zero Account is the cluster's own work.
+type Account uint64
+
+// OfKey returns the account of the API key with an id. It is the same on every node.
+func OfKey(id uint32) Account { return Account(id) }
+
+// OfAddress returns the account of callers at an address. One machine has a whole /64 of IPv6.
+func OfAddress(address netip.Addr) Account {
+	if address = address.Unmap(); address.Is6() {
+		address = netip.PrefixFrom(address, 64).Masked().Addr()
+	}
+	bytes := address.As16()
+	return Account(xxhash.Sum64(bytes[:]) | 1<<63)
+}
+
+type accountKey struct{}
+
+// NewContext returns a context whose calls are made for an account.
+func NewContext(ctx context.Context, a Account) context.Context {
+	return context.WithValue(ctx, accountKey{}, a)
+}
+
+// FromContext returns the account that NewContext was given, or zero.
+func FromContext(ctx context.Context) Account {
+	a, _ := ctx.Value(accountKey{}).(Account)
+	return a
+}
+
+// Fits is the rule: it reports whether one who holds so much may take n more of what is free.
+func Fits(held, n, free int) bool { return held+n <= threshold*(free-n) }
+
+// Pool is one resource. It is safe for concurrent use. A nil Pool has no end.
+type Pool struct {
+	capacity int
+
+	mu   sync.Mutex
+	used int
+	held map[Account]int // has no zeros
+}
+
+// NewPool returns a pool of which nothing is held.
+func NewPool(capacity int) *Pool { return &Pool{capacity: capacity, held: map[Account]int{}} }
+
+// Used returns what all accounts hold together.
+func (p *Pool) Used() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.used
+}
+
+// Light reports whether an account holds far less than the others do.
+func (p *Pool) Light(a Account) bool {
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.held[a]*lightDivisor*len(p.held) < p.used
+}
+
+// Reservation is a part of what an account holds. It must not be copied once it has grown.
+type Reservation struct {
+	pool    *Pool
+	account Account
+	// These are under the pool's lock.
+	size     int
+	released bool
+}
+
+// For returns an empty reservation.
+func (p *Pool) For(a Account) Reservation { return Reservation{pool: p, account: a} }
+
+// Grow takes n more, and reports whether the rule allowed it.
+func (r *Reservation) Grow(n int) bool {
+	p := r.pool
+	if p == nil {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fits := !r.released && Fits(p.held[r.account], n, p.capacity-p.used)
+	if fits {
+		r.add(n)
+	}
+	return fits
+}
+
+// Overdraw takes n more whatever the rule says. It reports false once the
+// account is so far beyond its share that something of its own has to go.
+func (r *Reservation) Overdraw(n int) bool {
+	p := r.pool
+	if p == nil {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r.add(n)
+	return p.held[r.account] <= overdraftThreshold*(p.capacity-p.used)
+}
+
+// Shrink gives back n of what was taken.
+func (r *Reservation) Shrink(n int) { r.Overdraw(-n) }
+
+// Release gives back everything. The reservation stays empty from then on,
+// so whoever is late to grow or shrink it does no harm.
+func (r *Reservation) Release() {
+	p := r.pool
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r.add(-r.size)
+	r.released = true
+}
+
+func (r *Reservation) add(n int) {
+	if r.released {
+		return
+	}
+	p := r.pool
+	r.size += n
+	p.used += n
+	if held := p.held[r.account] + n; held == 0 {
+		delete(p.held, r.account)
+	} else {
+		p.held[r.account] = held
+	}
+}

@@ -1142,7 +1142,12 @@ type DirectRequest struct {
 	Query          *QueryRequest `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
 	// The client cannot reach the shard's leader, and this node is to ask in its
 	// place. A write must then have a request id.
-	Detour        bool `protobuf:"varint,9,opt,name=detour,proto3" json:"detour,omitempty"`
+	Detour bool `protobuf:"varint,9,opt,name=detour,proto3" json:"detour,omitempty"`
+	// Instead of an operation: the request with this id is no longer wanted. It still gets its
+	// reply, and this gets none. A write that is cancelled may or may not take effect.
+	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// For nodes that pass a call on: the account that it is charged to. It is ignored beside an API key.
+	Account       uint64 `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1243,20 @@ func (x *DirectRequest) GetDetour() bool {
 		return x.Detour
 	}
 	return false
+}
+
+func (x *DirectRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *DirectRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
 }
 
 type DirectReplies struct {
@@ -1482,7 +1501,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\"J\n" +
 	"\x0eDirectRequests\x128\n" +
-	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\xd8\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\x8a\x03\n" +
 	"\rDirectRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1493,7 +1512,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x03get\x18\x06 \x01(\v2\x19.ledgerline.v1.GetRequestR\x03get\x12.\n" +
 	"\x04scan\x18\a \x01(\v2\x1a.ledgerline.v1.ScanRequestR\x04scan\x121\n" +
 	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x16\n" +
-	"\x06detour\x18\t \x01(\bR\x06detour\"E\n" +
+	"\x06detour\x18\t \x01(\bR\x06detour\x12\x16\n" +
+	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
+	"\aaccount\x18\x0f \x01(\x04R\aaccount\"E\n" +
 	"\rDirectReplies\x124\n" +
 	"\areplies\x18\x01 \x03(\v2\x1a.ledgerline.v1.DirectReplyR\areplies\"\x84\x02\n" +
 	"\vDirectReply\x12\x0e\n" +

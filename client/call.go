@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
@@ -94,7 +95,8 @@ func (c *Client) newCall() *call {
 
 // do returns the call's answer. The call must not be used again.
 func (k *call) do(ctx context.Context, locate locator) (*api.DirectReply, error) {
-	defer k.release()
+	defer k.release(ctx)
+	k.request.Account = uint64(quota.FromContext(ctx))
 	now := time.Now()
 	timeout := min(k.client.deadline(ctx, now).Sub(now), maxDuration)
 	k.slowAt, k.deadline = now.Add(slowAfter), now.Add(timeout)
@@ -112,10 +114,14 @@ func (k *call) do(ctx context.Context, locate locator) (*api.DirectReply, error)
 	return nil, withCause(ctx, err)
 }
 
-func (k *call) release() {
+func (k *call) release(ctx context.Context) {
 	k.timer.Stop()
 	for _, t := range k.tries {
 		t.link.withdraw(t.id)
+		// Tries that merely lost to another, or ran out of time, end soon enough by themselves.
+		if errors.Is(ctx.Err(), context.Canceled) {
+			t.link.cancel(t.id)
+		}
 	}
 	// The event of a withdrawn try may be on its way, so such a call is not reused.
 	if len(k.tries) == 0 && len(k.events) == 0 {

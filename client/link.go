@@ -161,11 +161,25 @@ func (l *link) withdraw(id uint64) {
 	delete(l.waiting, id)
 }
 
+// cancel tells the node that a try is no longer wanted. Ids are never used again, so it does no harm on a later connection.
+func (l *link) cancel(id uint64) {
+	defer l.flush()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp != nil {
+		l.put(&api.DirectRequest{Id: id, Cancel: true})
+	}
+}
+
 func (l *link) owes() bool { return len(l.waiting) > 0 || l.pinged }
 
 func (l *link) enqueue(req *api.DirectRequest) {
 	l.lastID++
 	req.Id = l.lastID
+	l.put(req)
+}
+
+func (l *link) put(req *api.DirectRequest) {
 	// It is serialized at once, so the client holds nothing of its caller's after the call.
 	framed.Put(l.queue, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
 }

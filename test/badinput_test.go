@@ -117,7 +117,7 @@ func httpBadQueries(c curl) {
 		c.refused(c.do("POST asked/indexes/unique/query", `{"match": {"at": 1, "b": 2}, "tokens": ["`+bad+`"]}`), "400 invalid", "token")
 	}
 	c.refused(c.do("POST asked/indexes/absent/query", `{"match": {"a": 1}}`), "404 not_found", "absent")
-	c.refused(c.do(query, match+`"tokens": ["`+future+`"], "timeout_ms": 2000}`), "503 not_current", "")
+	c.refused(c.do(query, match+`"tokens": ["`+future+`"], "timeout_ms": 60000}`), "400 invalid", "does not have")
 
 	// A session may carry tokens of other tables, which say nothing about this one.
 	c.ok("PUT unasked", `{"key": ["id"], "shards": 1}`)

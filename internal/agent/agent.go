@@ -32,6 +32,8 @@ type Config struct {
 	// Node has the node's id, and the addresses and zone that it has in this run.
 	Node *api.Node
 	Run  uint64
+	// MemoryBytes and Lanes are the node's size, by which the catalog bounds the schema.
+	MemoryBytes, Lanes int
 	// Save stores the whole catalog, so that the node can start without it. If it fails, it does not return.
 	Save func(*api.Delta)
 	// Answered, if set, is told after each heartbeat whether the catalog answered it.
@@ -125,6 +127,7 @@ func (a *agent) beat() {
 	beat := &wire.Heartbeat{
 		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
 		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
+		MemoryBytes: uint64(a.MemoryBytes), Lanes: uint32(a.Lanes),
 	}
 	if a.inStep {
 		beat.Reports, beat.Ended = changes(a.told, reports)

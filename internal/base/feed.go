@@ -53,7 +53,8 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 	}
 	confirmed := func() { l.answerFetch(req, fetch, true) }
 	switch {
-	case fetch.Needed != 0:
+	case fetch.Needed != 0 && fetch.Needed <= l.state.Lsn:
+		// One that needs more is confirmed, which proves that no write has had that LSN.
 		l.answerFetch(req, fetch, false)
 	case fetch.Routine:
 		l.term.ConfirmSoon(confirmed)

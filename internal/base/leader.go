@@ -163,11 +163,17 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}
-	reply, size := &wire.ReadReply{Lsn: l.state.Lsn}, 0
+	reply, size, largest := &wire.ReadReply{Lsn: l.state.Lsn}, 0, 0
+	room := int(read.RecordBytes) * len(read.Keys)
 	for _, key := range read.Keys {
 		stored := l.read(key)
 		reply.Records, reply.Versions = append(reply.Records, stored.Record), append(reply.Versions, stored.Version)
-		if size += len(stored.Record); size > maxReplyBytes {
+		size, largest = size+len(stored.Record), max(largest, len(stored.Record))
+		if room > 0 && size > room {
+			reply = &wire.ReadReply{RecordBytes: uint32(largest)}
+			break
+		}
+		if size > maxReplyBytes {
 			break
 		}
 	}

@@ -55,6 +55,12 @@ func Cache(memory, replicas int64) int {
 	return int(min(memory/4/max(replicas, 1), memory/32, maxCache))
 }
 
+// Requests is what clients' requests and their replies may hold. The least has room for the largest request.
+func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) }
+
+// Connections is what clients' connections may hold when they are idle.
+func Connections(memory int64) int { return int(memory / 8) }
+
 // Log is how much Raft log to keep on disk. Its index takes a twelfth of that in memory.
 func Log(memory int64) int64 { return min(memory, 1<<30) }
 

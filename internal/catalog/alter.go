@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -156,13 +157,17 @@ func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOut
 		subject.Table = t.Id
 		return nil
 	}
+	byDefault := min(max(len(l.ahead.Nodes()), minDefaultTableShards), maxDefaultShards)
+	shards := cmp.Or(c.Shards, uint32(byDefault))
+	if err := l.checkCapacity(0, layout{baseShards: int(shards), replicas: placement.Replicas}); err != nil {
+		return err
+	}
 	if l.ahead.Provisional() {
 		e.shard(api.CatalogShard).Provisional = false
 	}
 	e.last.Table++
 	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Version: e.version}
-	byDefault := min(max(len(l.ahead.Nodes()), minDefaultTableShards), maxDefaultShards)
-	t.Ranges = l.createShards(e, t.Id, 0, cmp.Or(c.Shards, uint32(byDefault)))
+	t.Ranges = l.createShards(e, t.Id, 0, shards)
 	e.tables[t.Id], subject.Table = t, t.Id
 	l.term.Log().Info("table created", "table", t.Name, "shards", len(t.Ranges))
 	return nil
@@ -190,12 +195,11 @@ func (l *leader) createIndex(e *edit, c *api.CreateIndex) *api.Error {
 		return shard.AsError(err)
 	}
 	definition := c.Definition.CloneVT()
-	switch old := topology.IndexNamed(t, c.Name.Index); {
+	old := topology.IndexNamed(t, c.Name.Index)
+	switch {
 	case old == nil && len(t.Indexes) >= maxIndexesPerTable:
 		return api.Errorf(api.Error_INVALID, "table %q has %d indexes, which is the limit; drop one first", t.Name, len(t.Indexes))
-	case old == nil:
-	case old.State == api.Index_FAILED:
-		e.index(t.Id, old.Build).State = api.Index_DROPPING
+	case old == nil, old.State == api.Index_FAILED:
 	default:
 		definition.Shards = cmp.Or(definition.Shards, old.Definition.Shards)
 		if !definition.EqualVT(old.Definition) {
@@ -204,6 +208,14 @@ func (l *leader) createIndex(e *edit, c *api.CreateIndex) *api.Error {
 		return nil
 	}
 	definition.Shards = cmp.Or(definition.Shards, uint32(max(len(t.Ranges)/4, minDefaultIndexShards)))
+	wanted := l.layoutOf(t)
+	wanted.indexShards += int(definition.Shards)
+	if err := l.checkCapacity(t.Id, wanted); err != nil {
+		return err
+	}
+	if old != nil {
+		e.index(t.Id, old.Build).State = api.Index_DROPPING
+	}
 	addBuild(e, t, &api.Index{Name: c.Name.Index, Definition: definition, State: api.Index_SAMPLING})
 	return nil
 }

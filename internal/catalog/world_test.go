@@ -219,11 +219,12 @@ func (t *term) Call(id uint32, req *wire.Request, _ time.Duration, done func(*wi
 
 type fakeNode struct {
 	env
-	node     *api.Node
-	view     *topology.View
-	agent    shard.Agent // nil while it is down
-	saved    *api.Delta
-	expelled bool
+	memoryBytes int
+	node        *api.Node
+	view        *topology.View
+	agent       shard.Agent // nil while it is down
+	saved       *api.Delta
+	expelled    bool
 	// held is the shards that it is a member of in the view heldIn.
 	held   []*api.Shard
 	heldIn *topology.View
@@ -232,6 +233,7 @@ type fakeNode struct {
 func (n *fakeNode) start(run uint64) {
 	n.agent = agent.New(n, agent.Config{
 		Node: n.node, Run: run, Expelled: func() { n.expelled = true },
+		MemoryBytes: n.memoryBytes, Lanes: 1,
 		Save: func(d *api.Delta) { n.saved = d },
 	})
 }

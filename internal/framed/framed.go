@@ -14,6 +14,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -37,12 +38,21 @@ const (
 	readBufferBytes = 16 << 10
 	// maxEagerBytes bounds what TryDrain writes.
 	maxEagerBytes = 64 << 10
+	// screenBytes is how much of a message Screen sees.
+	screenBytes = 32
 )
+
+// ErrSkipped says that Screen has refused a message. The next Receive reads past it.
+var ErrSkipped = errors.New("a message was skipped")
 
 // Conn is one end of a connection. It has one reader, and any number of writers.
 type Conn struct {
 	// Writing, unless nil, is called before each batch from an outbox.
 	Writing func()
+	// Written, unless nil, is told how many more of an outbox's bytes are with the kernel.
+	Written func(bytes int)
+	// Screen, unless nil, is asked before memory is taken for a message that is larger than the connection's buffer.
+	Screen func(size int, start []byte) bool
 
 	socket *socket
 	conn   net.Conn // the socket, or TLS over it
@@ -51,8 +61,12 @@ type Conn struct {
 	// The message that is coming in, and how much of it has.
 	message []byte
 	read    int
+	// skip is what is left of a message that Screen has refused.
+	skip int
 	// Batches leave an outbox and are written under this lock, which keeps them in order.
 	draining sync.Mutex
+	// taken is what has left the outbox since Written was last told.
+	taken int
 }
 
 func wrap(ctx context.Context, raw net.Conn) *Conn {
@@ -108,6 +122,13 @@ func (c *Conn) Socket() *poller.Conn { return c.socket.Conn }
 
 // Receive returns a message in memory of its own. After an error it goes on where it was.
 func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
+	if c.skip > 0 {
+		n, err := c.reader.Discard(c.skip)
+		c.skip -= n
+		if err != nil {
+			return nil, err
+		}
+	}
 	if c.message == nil {
 		header, err := c.reader.Peek(lengthBytes)
 		if err != nil {
@@ -116,6 +137,16 @@ func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
 		size := binary.BigEndian.Uint32(header)
 		if size > maxBytes {
 			return nil, fmt.Errorf("a message of %d bytes is too long", size)
+		}
+		if size > readBufferBytes && c.Screen != nil {
+			start, err := c.reader.Peek(lengthBytes + screenBytes)
+			if err != nil {
+				return nil, err
+			}
+			if !c.Screen(int(size), start[lengthBytes:]) {
+				c.skip = lengthBytes + int(size)
+				return nil, ErrSkipped
+			}
 		}
 		_, _ = c.reader.Discard(lengthBytes) // They are in the buffer.
 		c.message, c.read = make([]byte, size), 0
@@ -153,9 +184,12 @@ func (c *Conn) ReceiveGreeting(greeting interface{ UnmarshalVT([]byte) error }) 
 	return greeting.UnmarshalVT(message)
 }
 
+// Size returns what a message of some size takes in an outbox.
+func Size(message int) int { return lengthBytes + message }
+
 // Put queues a message, all of which fill must write. It wakes nobody.
 func Put(queue *outbox.Queue, size int, fill func(message []byte)) {
-	queue.PutQuietly(lengthBytes+size, func(piece []byte) {
+	queue.PutQuietly(Size(size), func(piece []byte) {
 		binary.BigEndian.PutUint32(piece, uint32(size))
 		fill(piece[lengthBytes:])
 	})
@@ -168,7 +202,18 @@ func (c *Conn) TryDrain(queue *outbox.Queue) bool {
 		return false
 	}
 	defer c.draining.Unlock()
-	return !c.socket.behind() && c.writeBatch(queue) == nil && !c.socket.behind() && queue.Bytes() == 0
+	if c.socket.behind() || c.writeBatch(queue) != nil || c.socket.behind() {
+		return false
+	}
+	c.tellWritten()
+	return queue.Bytes() == 0
+}
+
+func (c *Conn) tellWritten() {
+	if c.Written != nil && c.taken > 0 {
+		c.Written(c.taken)
+	}
+	c.taken = 0
 }
 
 // Drain returns once all that was queued is with the kernel.
@@ -176,8 +221,12 @@ func (c *Conn) Drain(queue *outbox.Queue) error {
 	c.draining.Lock()
 	defer c.draining.Unlock()
 	for {
-		if err := c.socket.flush(); err != nil || queue.Bytes() == 0 {
+		if err := c.socket.flush(); err != nil {
 			return err
+		}
+		c.tellWritten()
+		if queue.Bytes() == 0 {
+			return nil
 		}
 		if err := c.writeBatch(queue); err != nil {
 			return err
@@ -205,6 +254,7 @@ func (c *Conn) writeBatch(queue *outbox.Queue) error {
 		return nil
 	}
 	defer batch.Free()
+	c.taken += len(batch.Bytes())
 	if c.Writing != nil {
 		c.Writing()
 	}

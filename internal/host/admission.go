@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -136,6 +137,9 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 		refused = whole
 	case a.open.Load() <= few:
 		refused = 0
+	case refused == 0 && backlog <= int(kind.backlog.Load()):
+	case req.Account != 0 && w.host.cfg.Memory.Light(quota.Account(req.Account)):
+		refused = 0 // The load is another account's doing.
 	case backlog > int(kind.backlog.Load()):
 		refused = whole
 	}

@@ -128,7 +128,7 @@ func TestAPoolOfClientsIsRefusedWritesButNoLookups(t *testing.T) {
 func TestAnAnsweredRequestIsNoLongerOpen(t *testing.T) {
 	s, answered := newSite(t), 0
 	for _, id := range []uint32{ownShard, ownShard + 1} {
-		s.Submit(id, lookup, func(*wire.Reply) { answered++ })
+		s.Submit(id, lookup, nil, func(*wire.Reply) { answered++ })
 	}
 	s.now += defaultTimeout
 	s.settle()

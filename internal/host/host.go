@@ -32,6 +32,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/lane"
 	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -65,7 +66,9 @@ type Config struct {
 	// ShedAfter is how long work may wait for a lane before writes are refused.
 	ShedAfter time.Duration
 	Checks    replica.CheckOptions
-	Log       *slog.Logger
+	// Memory, unless nil, is what clients' requests may hold.
+	Memory *quota.Pool
+	Log    *slog.Logger
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
 

@@ -150,6 +150,6 @@ func (p *port) take(from uint32, e *wire.Envelope) {
 		}
 		p.Send(route.WayBack(from, e, answer), answer)
 	})
-	req.Attested = e.Attested
+	req.Attested, req.Memory = e.Attested, p.host.cfg.Memory
 	p.serve(e.ToShard, req)
 }

@@ -24,8 +24,8 @@ const (
 )
 
 // Submit gives a client's request to this node's replica of a shard. Respond is
-// called once, and must not block.
-func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
+// called once, and must not block. Cancelled, unless nil, reports whether the client has gone.
+func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	w := h.workerOf(id)
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
@@ -36,6 +36,7 @@ func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
 		w.admission.open.Add(-1)
 		respond(reply)
 	})
+	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
 	w.admission.open.Add(1)
 	serve := func() {
 		w.lane.Foreground()
@@ -55,7 +56,7 @@ func (h *Host) Submit(id uint32, req *wire.Request, respond func(*wire.Reply)) {
 // askFor asks a shard's leader in the place of a client that cannot reach it. The
 // request may arrive there many times, so only a logged result settles a write.
 func (w *worker) askFor(id uint32, r *shard.Request) {
-	req := &wire.Request{CatalogVersion: r.CatalogVersion, Op: r.Op}
+	req := &wire.Request{CatalogVersion: r.CatalogVersion, Account: r.Account, Op: r.Op}
 	write := req.GetWrite()
 	if write != nil {
 		if len(write.RequestId) == 0 {

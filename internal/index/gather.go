@@ -24,6 +24,7 @@ type gathering struct {
 	parts []page // by bucket
 	whole []bool // the part was asked for a whole page
 	left  int
+	size  int // of all the parts that have come
 }
 
 // gather reads every bucket of a value.
@@ -57,7 +58,7 @@ func likelyShare(limit, width int) int {
 func (g *gathering) ask(bucket int, q *api.QueryRequest) {
 	to := schema.BucketShard(g.index.Ranges, g.plan.Value, bucket)
 	// Its deadline falls just after ours, so that Late decides what is said.
-	g.term.Call(to, &wire.Request{Op: &wire.Request_Bucket{Bucket: q}}, g.req.Deadline-g.term.Now()+refetchPause, func(reply *wire.Reply) {
+	g.term.Call(to, &wire.Request{Account: g.req.Account, Op: &wire.Request_Bucket{Bucket: q}}, g.req.Deadline-g.term.Now()+refetchPause, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			g.req.Fail(reply.Error)
 		} else {
@@ -67,8 +68,12 @@ func (g *gathering) ask(bucket int, q *api.QueryRequest) {
 }
 
 func (g *gathering) arrived(bucket int, part page) {
+	g.size += sizeOf(part.rows)
+	if !g.req.Reserve(g.term.Rand(), g.size) {
+		return
+	}
 	g.parts[bucket] = part
-	if g.left--; g.left > 0 || g.req.Answered() {
+	if g.left--; g.left > 0 {
 		return
 	}
 	p := g.plan.Plan

@@ -34,6 +34,8 @@ type indexer struct {
 	// all is oldest's answer, unless something has been proved since.
 	all    currency
 	proved bool
+	// fetches counts those sent.
+	fetches uint64
 }
 
 // source is what the leader knows of one base shard.
@@ -155,11 +157,14 @@ func (x *indexer) call(s *source, fetch *wire.Fetch, returned func()) {
 	fetch.Build, fetch.Checkpoint, fetch.Received, fetch.InStep = x.index.Build, x.state.Checkpoints[s.position], s.received, s.inStep
 	fetch.WantsLease, fetch.BacklogMs, fetch.Spreads = x.wantsLease(s), uint32(x.backlog.Milliseconds()), x.state.Spreads
 	fetch.Term = x.term.Number()
-	sent := &stamp{sent: x.now()}
+	x.fetches++
+	sent, number := &stamp{sent: x.now()}, x.fetches
 	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		returned()
 		feed := reply.GetFeed()
-		if feed == nil || feed.Through < fetch.Needed && !feed.More {
+		if feed.GetCurrent() {
+			x.refute(s, feed.Through, number)
+		} else if feed == nil || feed.Through < fetch.Needed && !feed.More {
 			s.pausedUntil = x.term.Now() + refetchPause
 		}
 		if feed == nil {

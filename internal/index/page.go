@@ -18,6 +18,8 @@ const (
 	maxChecks    = 128
 	maxArrivals  = 2048
 	maxSpareRows = 256
+	// A reading first takes the records that it checks to be of this size, on average.
+	usualRecordBytes = 2 << 10
 )
 
 // page is rows in the query's order. A row's fields are the whole record, and
@@ -41,16 +43,22 @@ func (pg *page) cut(p *schema.Plan, horizon []byte) {
 }
 
 func (pg page) full(p *schema.Plan) bool {
-	size := 0
-	for _, row := range pg.rows {
+	return len(pg.rows) == p.Limit || sizeOf(pg.rows) >= maxPageBytes
+}
+
+func sizeOf(rows []entry) (size int) {
+	for _, row := range rows {
 		size += len(row.fields)
 	}
-	return len(pg.rows) == p.Limit || size >= maxPageBytes
+	return size
 }
 
 // reading is one bucket's page in the making. It goes in rounds: take the next
 // entries, check at the base shards those that might have stopped matching, and
 // go on until the page is full or the range ends.
+//
+// It reserves memory for the records of a round before it asks for them, and a source sends
+// no more than that. If they prove larger, a new reading takes its place, with fewer in a round.
 type reading struct {
 	*leader
 	req    *shard.Request
@@ -67,10 +75,16 @@ type reading struct {
 	spare    int // rows taken in the last round beyond those that the page lacked
 	// Entries that came into the part already read, while checks were under way.
 	arrivals []entry
+	// recordBytes is the room for each record that is checked, and needed what a source has asked for instead.
+	recordBytes, needed int
 }
 
 func (l *leader) readPage(req *shard.Request, p plan, done func(page)) {
-	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi, found: l.spareRows}
+	l.startReading(req, p, usualRecordBytes, done)
+}
+
+func (l *leader) startReading(req *shard.Request, p plan, recordBytes int, done func(page)) {
+	r := &reading{leader: l, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi, found: l.spareRows, recordBytes: recordBytes}
 	l.spareRows = nil
 	r.round(p.Limit)
 	if r.checking > 0 && len(p.positions) > 0 {
@@ -118,12 +132,12 @@ func (r *reading) round(want int) {
 	r.lag = max(r.lag, r.indexer.lag())
 	var doubtful []entry
 	var last []byte
-	size := 0
+	size, held := 0, sizeOf(r.found)
 	r.horizon = nil
 	// An entry's included fields may trail its record, so they satisfy no filter.
 	trusted, needsRecord := r.indexer.trust(), r.plan.Whole || r.plan.Filtered()
 	r.scanPlan(r.plan.Plan, r.lo, r.hi, func(e entry) bool {
-		if want == 0 || len(doubtful) == maxChecks || size >= maxPageBytes {
+		if want == 0 || len(doubtful) == maxChecks || max(size, len(doubtful)*r.recordBytes) >= maxPageBytes {
 			r.horizon = last
 			return false
 		}
@@ -132,6 +146,7 @@ func (r *reading) round(want int) {
 			r.found = append(r.found, e)
 		} else {
 			doubtful = append(doubtful, e)
+			r.recordBytes = max(r.recordBytes, len(e.fields)+usualRecordBytes/2) // A record has all that its entry has.
 		}
 		return true
 	})
@@ -142,6 +157,9 @@ func (r *reading) round(want int) {
 	}
 
 	doubtful, r.arrivals = append(doubtful, r.arrivals...), nil
+	if !r.req.Reserve(r.term.Rand(), held+size+len(doubtful)*r.recordBytes) {
+		return
+	}
 	r.checking = 1
 	for len(doubtful) > 0 {
 		source := r.sourceOf(doubtful[0].recordKey())
@@ -164,7 +182,8 @@ func (r *reading) round(want int) {
 func (r *reading) check(source int, keys [][]byte) {
 	r.checking++
 	r.checked = true
-	r.readRecords(r.term, r.req, source, keys, func(read *wire.ReadReply) {
+	r.readRecords(r.term, r.req, source, &wire.Read{Keys: keys, RecordBytes: uint32(r.recordBytes)}, func(read *wire.ReadReply) {
+		r.needed = max(r.needed, int(read.RecordBytes))
 		for i, doc := range read.Records {
 			now, ok := r.entryOf(doc, read.Versions[i], keys[i])
 			if !ok || !within(now.Key, r.plan.Lo, r.plan.Hi) || !r.plan.Accepts(doc) {
@@ -175,7 +194,7 @@ func (r *reading) check(source int, keys [][]byte) {
 			}
 			r.found = append(r.found, entry{key: now.Key, recordAt: now.RecordAt, version: read.Versions[i], fields: doc})
 		}
-		if rest := keys[len(read.Records):]; len(rest) > 0 {
+		if rest := keys[len(read.Records):]; len(rest) > 0 && r.needed == 0 {
 			r.check(source, rest)
 		}
 		r.checkEnded()
@@ -184,6 +203,10 @@ func (r *reading) check(source int, keys [][]byte) {
 
 func (r *reading) checkEnded() {
 	if r.checking--; r.checking > 0 {
+		return
+	}
+	if r.needed > 0 {
+		r.startReading(r.req, r.plan, max(r.needed, 2*r.recordBytes), r.done)
 		return
 	}
 	if r.checked {

@@ -18,6 +18,9 @@ import (
 // answered. Until then it would check every row, and could not tell its lag.
 const firstAnswersWait = 30 * time.Millisecond
 
+// maxTokenBytes bounds the time that a query's tokens take on the lane. A token for every shard of the largest table has about 50 KB.
+const maxTokenBytes = 256 << 10
+
 // plan is a checked query, with the positions that its tokens name in this table.
 type plan struct {
 	*schema.Plan
@@ -30,7 +33,11 @@ func (m *machine) plan(view *topology.View, q *api.QueryRequest) (plan, *api.Err
 		return plan{}, shard.AsError(err)
 	}
 	p := plan{Plan: checked}
+	size := 0
 	for _, text := range q.Tokens {
+		if size += len(text); size > maxTokenBytes {
+			return plan{}, api.Errorf(api.Error_INVALID, "a query's tokens may have %d KB in all: keep only the latest, as a client's session does", maxTokenBytes>>10)
+		}
 		t, err := token.Parse(text)
 		if err != nil {
 			return plan{}, shard.AsError(err)
@@ -135,7 +142,15 @@ func (l *leader) onceConfirmed(req *shard.Request) func(*wire.Reply) {
 
 // whenReached calls done once the entries reflect the tokens.
 func (l *leader) whenReached(req *shard.Request, p plan, done func()) {
-	w := &wait{left: 1, abandoned: req.Answered, done: done}
+	if len(p.positions) == 0 {
+		if !req.Answered() {
+			done()
+		}
+		return
+	}
+	w := &wait{left: 1, abandoned: req.Answered, done: done, refuted: func(source uint32) {
+		req.Fail(api.Errorf(api.Error_INVALID, "a token names a write that shard %d does not have: pass tokens on exactly as writes returned them", source))
+	}}
 	for _, at := range p.positions {
 		l.indexer.await(l.sources[at.Shard], at.LSN, w)
 	}

@@ -13,8 +13,8 @@ import (
 // Each position becomes a waiter, and only open requests are counted against a bound.
 func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testing.T) {
 	many := token.Token{}
-	for lsn := range uint64(100_000) {
-		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 100_000 - lsn})
+	for lsn := range uint64(30_000) {
+		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 30_000 - lsn})
 	}
 	q := &api.QueryRequest{Match: record.Doc{}.With("v", record.Int(1)), Tokens: []string{token.Encode(0, 0, 2, 5), many.String()}}
 	p, err := covered().plan(&topology.View{}, q)

@@ -65,7 +65,12 @@ func (s sharing) begin(env shard.Env, key string, gap time.Duration, serve func(
 	})
 	for _, req := range all {
 		joint.Deadline = max(joint.Deadline, req.Deadline)
+		if req.Account != joint.Account && joint.Account != 0 {
+			// No account's lack of room may fail another's query.
+			joint.Request = &wire.Request{CatalogVersion: joint.CatalogVersion, Op: joint.Op}
+		}
 	}
+	joint.Memory = all[0].Memory
 	serve(joint, len(all))
 }
 
@@ -80,7 +85,7 @@ func (m *machine) relayable(p plan) bool {
 func (m *machine) relay(env shard.Env, among sharing, req *shard.Request, p plan) {
 	q, gap := req.GetQuery(), relayGapQueries*time.Second/time.Duration(m.options.HotReads)
 	among.share(env, req, q, gap, func(joint *shard.Request, n int) {
-		ask := &wire.Request{CatalogVersion: joint.CatalogVersion, Op: &wire.Request_Relay{Relay: &wire.Relay{Query: q, Queries: uint32(n)}}}
+		ask := &wire.Request{CatalogVersion: joint.CatalogVersion, Account: joint.Account, Op: &wire.Request_Relay{Relay: &wire.Relay{Query: q, Queries: uint32(n)}}}
 		env.Call(schema.BucketShard(m.index.Ranges, p.Value, 0), ask, joint.Deadline-env.Now(), joint.Reply)
 	})
 }

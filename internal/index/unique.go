@@ -104,7 +104,7 @@ func (m *machine) findOwner(env shard.Env, req *shard.Request, plan *schema.Plan
 		return
 	}
 	h := holders[0]
-	m.readRecords(env, req, m.sourceOf(h.recordKey()), [][]byte{h.recordKey()}, func(read *wire.ReadReply) {
+	m.readRecords(env, req, m.sourceOf(h.recordKey()), &wire.Read{Keys: [][]byte{h.recordKey()}}, func(read *wire.ReadReply) {
 		doc, version := read.Records[0], read.Versions[0]
 		switch now, ok := m.entryOf(doc, version, h.recordKey()); {
 		case !ok || !bytes.Equal(now.Key, h.key):
@@ -136,12 +136,12 @@ func (m *machine) entryOf(doc []byte, version uint64, recordKey []byte) (schema.
 
 // readRecords reads records at their base shard for a query. If it cannot, the
 // query fails: a row is never left out for being hard to check.
-func (m *machine) readRecords(env shard.Env, req *shard.Request, source int, keys [][]byte, done func(*wire.ReadReply)) {
-	read := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{Keys: keys}}}
+func (m *machine) readRecords(env shard.Env, req *shard.Request, source int, records *wire.Read, done func(*wire.ReadReply)) {
 	if m.unique() {
 		// A hit is not confirmed here, so the base shard must vouch for the index as well.
-		read.GetRead().Build = m.index.Build
+		records.Build = m.index.Build
 	}
+	read := &wire.Request{Op: &wire.Request_Read{Read: records}}
 	env.Call(m.table.Ranges[source].Shard, read, req.Deadline-env.Now(), func(reply *wire.Reply) {
 		if reply.Error != nil {
 			req.Fail(passOn(reply.Error))

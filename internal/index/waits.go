@@ -8,6 +8,8 @@ import (
 // A waiter that is abandoned is dropped at the next tick, so open requests bound them.
 type waiter struct {
 	lsn uint64
+	// fetches is how many had been sent when the waiter came.
+	fetches uint64
 	*wait
 }
 
@@ -21,6 +23,8 @@ type wait struct {
 	left      int
 	abandoned func() bool
 	done      func()
+	// refuted is called instead of done if an awaited LSN proves to be no write's.
+	refuted func(source uint32)
 }
 
 func (w *wait) arrive() {
@@ -66,8 +70,21 @@ func (x *indexer) await(position int, lsn uint64, w *wait) {
 		w.left++
 	}
 	at, _ := slices.BinarySearchFunc(s.waiters, lsn, compareLSN)
-	s.waiters = slices.Insert(s.waiters, at, waiter{lsn, w})
+	s.waiters = slices.Insert(s.waiters, at, waiter{lsn, x.fetches, w})
 	x.chase(s)
+}
+
+// refute ends the waits for LSNs beyond a source's last. Its leader gave that after a confirm round, in answer
+// to the fetch of that number. A real token's write had committed before its query came, so any leader confirmed
+// since then has it. Of a waiter that came after the fetch was sent, the answer proves nothing.
+func (x *indexer) refute(s *source, last, fetch uint64) {
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+		refuted := w.lsn > last && w.fetches < fetch
+		if refuted && w.wait != nil {
+			w.refuted(s.shard)
+		}
+		return refuted
+	})
 }
 
 // catchUp calls done once the entries reflect all that the holders' shards had committed by now.

@@ -94,7 +94,8 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
-				Answered: n.catalogAnswers.Store,
+				Answered:    n.catalogAnswers.Store,
+				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes,
 			})
 		},
 	})

@@ -26,7 +26,7 @@ type Queue struct {
 	batches []*[]byte
 }
 
-// Batch is one or more pieces in a pooled buffer. Sending it with rpc.Codec frees it.
+// Batch is one or more pieces in a pooled buffer.
 type Batch struct{ data *[]byte }
 
 // Bytes returns the pieces, which are valid until Free.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,8 @@ type Poller struct {
 // Conn is an ordinary connection until it is served.
 type Conn struct {
 	net.Conn
+	// ReadsPerPoll may be lowered before Serve.
+	ReadsPerPoll int
 	// fd is -1 until served. It is closed under this lock and the poller's, so either keeps it open.
 	fd      int
 	writing sync.Mutex
@@ -45,6 +48,8 @@ type Conn struct {
 	reads int // left in this poll
 	read  func() error
 	ended chan error
+	// resuming is set from the end of a pause until the next read.
+	resuming bool
 }
 
 // New makes a poller.
@@ -102,20 +107,47 @@ func (p *Poller) Poll() {
 	defer p.mu.Unlock()
 	for _, event := range p.events[:ready(uintptr(p.sockets), p.events[:])] {
 		c := p.conns[event.Fd]
-		c.reads = readsPerPoll
-		if err := c.read(); !errors.Is(err, ErrDrained) {
+		c.reads = c.ReadsPerPoll
+		if c.resuming {
+			c.resuming = false
+			_ = p.watchFor(c, unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+		}
+		err := c.read()
+		if pause, ok := errors.AsType[Pause](err); ok {
+			_ = p.watchFor(c, unix.EPOLL_CTL_DEL, 0)
+			time.AfterFunc(time.Duration(pause), func() { p.resume(c) })
+		} else if !errors.Is(err, ErrDrained) {
 			p.remove(c)
 			c.ended <- err
 		}
 	}
 }
 
+// resume also watches for room to write, which is a way to have the next poll read a socket that has nothing new.
+func (p *Poller) resume(c *Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.closed {
+		return
+	}
+	c.resuming = true
+	if err := p.watchFor(c, unix.EPOLL_CTL_ADD, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
+		p.remove(c)
+		c.ended <- err
+	}
+}
+
+// watchFor can fail only when it adds a socket.
+func (p *Poller) watchFor(c *Conn, op int, events uint32) error {
+	return unix.EpollCtl(p.sockets, op, c.fd, &unix.EpollEvent{Events: events, Fd: int32(c.fd)})
+}
+
 // Wrap prepares a connection for Serve.
-func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn, fd: -1} }
+func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn, ReadsPerPoll: readsPerPoll, fd: -1} }
 
 // Serve has Poll call read whenever c has something. Read must go on until it gets
 // an error, and return that. The caller must then call wait, which returns the
-// first that is not ErrDrained, and leaves c closed. No write may be under way during Serve.
+// first that is neither ErrDrained nor a Pause, and leaves c closed. No write may be under way during Serve.
 func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) error, err error) {
 	return func(ctx context.Context) error {
 		select {
@@ -145,7 +177,7 @@ func (p *Poller) add(c *Conn, read func() error) error {
 	}
 	_ = c.Close()
 	c.read, c.ended = read, make(chan error, 1)
-	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}); err != nil {
+	if err := p.watchFor(c, unix.EPOLL_CTL_ADD, unix.EPOLLIN); err != nil {
 		c.closed = true
 		return errors.Join(err, unix.Close(c.fd))
 	}

@@ -16,7 +16,9 @@ type Poller struct{ readable chan struct{} }
 // Conn is read by its own goroutine.
 type Conn struct {
 	net.Conn
-	readable chan<- struct{} // nil until served
+	// ReadsPerPoll means nothing here.
+	ReadsPerPoll int
+	readable     chan<- struct{} // nil until served
 }
 
 // New makes a poller.
@@ -40,7 +42,14 @@ func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) e
 	return func(ctx context.Context) error {
 		defer c.Close()
 		defer context.AfterFunc(ctx, func() { _ = c.Close() })()
-		return read()
+		for {
+			err := read()
+			pause, ok := errors.AsType[Pause](err)
+			if !ok {
+				return err
+			}
+			time.Sleep(time.Duration(pause))
+		}
 	}, nil
 }
 

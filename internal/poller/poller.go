@@ -12,11 +12,18 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 // ErrDrained is what reading a served Conn gives when nothing more has come. It
 // is temporary, so TLS and buffered readers on top can be read again later.
 var ErrDrained net.Error = drained{}
+
+// Pause is an error by which a served Conn's reader gives way to the others. It is called again after
+// that long, also if nothing more has come: it may have left something in a buffer of its own.
+type Pause time.Duration
+
+func (Pause) Error() string { return "the reader has paused" }
 
 // tryWrite calls write once, on a socket that the runtime watches.
 func tryWrite(conn net.Conn, data []byte, write func(fd uintptr, data []byte) (int, error)) (n int, err error) {

@@ -56,6 +56,9 @@ func FromContext(ctx context.Context) Account {
 // Fits is the rule: it reports whether one who holds so much may take n more of what is free.
 func Fits(held, n, free int) bool { return held+n <= threshold*(free-n) }
 
+// Most returns what one who holds nothing may take of what is free.
+func Most(free int) int { return max(free, 0) * threshold / (threshold + 1) }
+
 // Pool is one resource. It is safe for concurrent use. A nil Pool has no end.
 type Pool struct {
 	capacity int

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// maxOpen bounds a replica's unanswered requests, and with them every list
-	// of waiters in its Leader.
+	// of waiters in its Leader. Clients share these places by the rule of package quota.
 	maxOpen = 8192
 	// A replica that knows no leader holds a request for this long. Then the
 	// caller had better ask elsewhere: this replica may be the one cut off.
@@ -26,6 +27,7 @@ type requests struct {
 	served   []*shard.Request // given to the Leader
 	followed []*shard.Request // given to the Machine's Follow, or being warmed
 	parked   []parked         // waiting for an election
+	places   map[uint64]int   // how many of them each account has
 }
 
 type parked struct {
@@ -53,7 +55,7 @@ func (s *Set) Serve(id uint32, req *shard.Request) {
 }
 
 func (r *replica) serve(req *shard.Request) {
-	if r.open() >= maxOpen && (!r.worthSweeping() || r.sweep() >= maxOpen*7/8) {
+	if !r.takePlace(req) {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return
 	}
@@ -89,17 +91,62 @@ func (r *replica) releaseParked() {
 	}
 }
 
+// takePlace counts a request in, if there is room for it.
+func (r *replica) takePlace(req *shard.Request) bool {
+	if !r.hasPlaces(req.Account, 1) {
+		if !r.worthSweeping() {
+			return false
+		}
+		r.sweep()
+		if !r.hasPlaces(req.Account, maxOpen/8) {
+			return false
+		}
+	}
+	r.countPlace(req)
+	return true
+}
+
+// hasPlaces leaves the last places to the calls between shards, which have no account.
+func (r *requests) hasPlaces(account uint64, n int) bool {
+	free := maxOpen - r.open()
+	return account == 0 && n <= free || quota.Fits(r.places[account], n, free)
+}
+
+func (r *requests) countPlace(req *shard.Request) {
+	if req.Account == 0 {
+		return
+	}
+	if r.places == nil {
+		r.places = map[uint64]int{}
+	}
+	r.places[req.Account]++
+}
+
 // worthSweeping keeps a full shard from going through all its requests for each one that it refuses.
 func (r *replica) worthSweeping() bool {
 	return len(r.served) > 0 && r.served[0].Answered() || len(r.followed) > 0 && r.followed[0].Answered()
 }
 
-// sweep forgets the answered requests, and returns how many are left.
-func (r *replica) sweep() int {
-	r.served = slices.DeleteFunc(r.served, (*shard.Request).Answered)
-	r.followed = slices.DeleteFunc(r.followed, (*shard.Request).Answered)
-	r.parked = slices.DeleteFunc(r.parked, parked.Answered)
-	return r.open()
+// sweep forgets the answered requests, and those whose callers have gone.
+func (r *replica) sweep() {
+	clear(r.places)
+	r.served = slices.DeleteFunc(r.served, r.ended)
+	r.followed = slices.DeleteFunc(r.followed, r.ended)
+	r.parked = slices.DeleteFunc(r.parked, func(p parked) bool { return r.ended(p.Request) })
+}
+
+// ended answers a request that has been cancelled, and counts the place of one that goes on.
+func (r *replica) ended(req *shard.Request) bool {
+	switch {
+	case req.Answered():
+	case req.Cancelled == nil || !req.Cancelled():
+		r.countPlace(req)
+	case req.GetWrite() != nil:
+		req.Fail(outcomeUnknown(r.shard))
+	default:
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
+	}
+	return req.Answered()
 }
 
 func (r *requests) open() int { return len(r.served) + len(r.followed) + len(r.parked) }

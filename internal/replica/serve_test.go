@@ -42,3 +42,31 @@ func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 		t.Errorf("there is room again, but got %v", err)
 	}
 }
+
+func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) {
+	l := new(lane.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	r := &replica{set: NewSet(Site{Lane: l}), machine: holder{}}
+	hungUp := false
+	fill := func(account uint64) (taken int) {
+		for ; ; taken++ {
+			req := shard.NewRequest(&wire.Request{Account: account}, shard.Address{}, time.Hour, func(*wire.Reply) {})
+			req.Cancelled = func() bool { return hungUp && account == 1 }
+			if r.serve(req); req.Answered() {
+				return taken
+			}
+		}
+	}
+	if first, second := fill(1), fill(2); first != maxOpen*3/4 || second != maxOpen*3/16 {
+		t.Fatalf("they took %d and %d places", first, second)
+	}
+	r.expireRequests(0)
+	if more := fill(1); more != 0 {
+		t.Errorf("after a tick the first took %d more", more)
+	}
+	hungUp = true
+	r.expireRequests(0)
+	if r.open() != maxOpen*3/16 {
+		t.Errorf("%d places are taken after the hang-up", r.open())
+	}
+}

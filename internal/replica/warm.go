@@ -36,13 +36,14 @@ func (s *Set) DiskDelay() time.Duration {
 // warm reports whether it has taken the request, and will serve it later.
 func (r *replica) warm(req *shard.Request) bool {
 	s := r.set
-	if r.term == nil || r.term.leader == nil || !s.Cold() || r.open() >= maxOpen {
+	if r.term == nil || r.term.leader == nil || !s.Cold() || !r.hasPlaces(req.Account, 1) {
 		return false
 	}
 	read := r.term.leader.Foresee(req)
 	if read == nil {
 		return false
 	}
+	r.countPlace(req)
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
 	s.warmer.waiting = append(s.warmer.waiting, warming{s.Lane.Now(), func() {

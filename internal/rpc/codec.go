@@ -9,13 +9,33 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/internal/buffers"
-	"github.com/ledgerline/ledgerline/internal/outbox"
 )
 
 // Raw receives a message undecoded, in memory that is never used again.
 type Raw []byte
 
-// Codec is plain protobuf on the wire. Besides messages, it sends an outbox.Batch
+// Lent is a serialized message in a buffer of package buffers. gRPC keeps it until the other end has room for it.
+type Lent struct {
+	Buffer *[]byte
+	// Returned is called when gRPC frees the buffer. It does not for all streams that break.
+	Returned func()
+}
+
+// MinLentBytes is the least capacity of a buffer that gRPC gives back.
+const MinLentBytes = 2 << 10
+
+// lender is the pool to which gRPC gives a Lent's buffer.
+type lender struct {
+	mem.BufferPool
+	returned func()
+}
+
+func (l lender) Put(buffer *[]byte) {
+	l.BufferPool.Put(buffer)
+	l.returned()
+}
+
+// Codec is plain protobuf on the wire. Besides messages, it sends a Lent
 // as it is and receives into a *Raw.
 type Codec struct{}
 
@@ -27,8 +47,8 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	var data []byte
 	var err error
 	switch v := v.(type) {
-	case outbox.Batch:
-		return mem.BufferSlice{mem.NewBuffer(v.Buffer(), buffers.Pool)}, nil
+	case Lent:
+		return mem.BufferSlice{mem.NewBuffer(v.Buffer, lender{buffers.Pool, v.Returned})}, nil
 	case interface{ MarshalVT() ([]byte, error) }:
 		data, err = v.MarshalVT()
 	case proto.Message:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/outbox"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
 // With this much unsent, a stream is not read until its client reads.
@@ -90,7 +91,7 @@ func (s *directStream) write(ctx context.Context) error {
 			ended = true
 		}
 		for batch, ok := s.outbox.Take(); ok; batch, ok = s.outbox.Take() {
-			if err := s.stream.SendMsg(batch); err != nil {
+			if err := s.stream.SendMsg(rpc.Lent{Buffer: batch.Buffer(), Returned: func() {}}); err != nil {
 				return err
 			}
 		}

@@ -44,7 +44,7 @@ func (*heldHost) Started() bool { return true }
 
 func (*heldHost) View() *topology.View { return &topology.View{Cluster: 7, Version: 1} }
 
-func (h *heldHost) Submit(_ uint32, _ *wire.Request, respond func(*wire.Reply)) {
+func (h *heldHost) Submit(_ uint32, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.held = append(h.held, respond)

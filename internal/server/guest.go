@@ -76,7 +76,7 @@ func (g *guest) submit(direct *api.DirectRequest) {
 	}
 	g.inFlightBytes.Add(size)
 	timer := g.requests.Start(req)
-	g.host.Submit(direct.Shard, req, func(r *wire.Reply) {
+	g.host.Submit(direct.Shard, req, nil, func(r *wire.Reply) {
 		g.inFlightBytes.Add(-size)
 		if (r.GetQuery() != nil || r.GetScan() != nil) && g.outbox.Bytes() >= maxUnsentPageBytes {
 			r = &wire.Reply{Error: overloaded("this connection reads its replies too slowly")}

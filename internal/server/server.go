@@ -55,7 +55,7 @@ const (
 // Host is what a server needs of the replica host.
 type Host interface {
 	View() *topology.View
-	Submit(shard uint32, req *wire.Request, respond func(*wire.Reply))
+	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
 	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Reports() (reports []*wire.Report, replicas int)
 	GiveUp(node uint32)

@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Request is a request that a shard has yet to answer. The host answers it
-// itself at its deadline, or when the leader's term ends.
+// smallWork is the memory that a request may use without reserving it. An ordinary page stays below it.
+const smallWork = 16 << 10
+
+// Request is a request that a shard has yet to answer. The host answers it itself
+// at its deadline, when its caller has gone, or when the leader's term ends.
 type Request struct {
 	*wire.Request
 	// From is the caller, or zero for a client.
@@ -26,8 +30,14 @@ type Request struct {
 	Proposed bool
 	// Late, if set, gives the error for a missed deadline, instead of UNAVAILABLE.
 	Late func() *api.Error
+	// Cancelled, if set, reports whether the caller has gone. The host asks at each tick.
+	Cancelled func() bool
+	// Memory is what Reserve draws on.
+	Memory *quota.Pool
 
-	respond func(*wire.Reply)
+	respond     func(*wire.Reply)
+	reservation *quota.Reservation
+	reserved    int
 }
 
 // NewRequest makes a request whose first answer goes to respond.
@@ -42,8 +52,28 @@ func (r *Request) Answered() bool { return r.respond == nil }
 func (r *Request) Reply(reply *wire.Reply) {
 	if respond := r.respond; respond != nil {
 		r.respond = nil
+		if r.reservation != nil {
+			r.reservation.Release()
+		}
 		respond(reply)
 	}
+}
+
+// Reserve says how many bytes the work on the request is about to hold in all. They are charged to its
+// account until it is answered. If the account has no room, Reserve refuses the request and returns false.
+func (r *Request) Reserve(rng *rand.Rand, bytes int) bool {
+	if bytes <= max(r.reserved, smallWork) || r.Answered() {
+		return !r.Answered()
+	}
+	if r.reservation == nil {
+		r.reservation = new(r.Memory.For(quota.Account(r.Account)))
+	}
+	if !r.reservation.Grow(bytes - r.reserved) {
+		r.Fail(Overloaded(rng, "this caller's large pages have taken its share of the node's memory"))
+		return false
+	}
+	r.reserved = bytes
+	return true
 }
 
 // Fail answers the request with an error.

@@ -66,7 +66,7 @@ func (c *client) send(node, shard uint32, req *wire.Request, done func(*wire.Rep
 	c.after(timeout+100*time.Millisecond, func() { finish(nil, errNoReply) })
 	c.after(latency(), func() {
 		p.do(func() {
-			p.host.Submit(shard, req, func(reply *wire.Reply) {
+			p.host.Submit(shard, req, nil, func(reply *wire.Reply) {
 				reply = reply.CloneVT()
 				c.after(latency(), func() {
 					if reply.Error != nil {

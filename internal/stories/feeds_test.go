@@ -163,12 +163,13 @@ func TestManyTokenHoldersShareOneFetch(t *testing.T) {
 func TestATokenFromTheFutureHoldsUpNoOther(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
-	future := orders.list(token.Encode(1, 1, s.home("ann").ID, 1<<40)).waits(time.Second)
 	s.Hold(sent(push))
+	genuine := s.open("ann", 1).token()
 	start := s.Now()
-	orders.list(s.open("ann", 1).token()).shows("ann")
+	future := orders.list(s.forged("ann"))
+	orders.list(genuine).shows("ann")
 	s.expect(s.Now()-start < 100*time.Millisecond, "it waited %v", s.Now()-start)
-	future.gets(api.Error_NOT_CURRENT)
+	future.gets(api.Error_INVALID)
 }
 
 func TestBadQueriesAreRefused(t *testing.T) {

@@ -5,8 +5,8 @@
 //
 //	format (1 byte) | cluster (8) | table, shard, LSN (varints), repeated | CRC-32C (4)
 //
-// The checksum catches damage, not forgery. A forged token only makes its
-// bearer wait.
+// The checksum catches damage, not forgery. A query whose token names a
+// write that never was is refused, once that write's shard has said so.
 package token
 
 import (

@@ -363,7 +363,10 @@ type Heartbeat struct {
 	Reports []*Report `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
 	Ended   []uint32  `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// The node's addresses, zone and founders, if its copy of the catalog has others.
-	Moved         *api.Node    `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved *api.Node `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
+	// What the node may use, which bounds the schema. 0 if it does not say.
+	MemoryBytes   uint64       `protobuf:"varint,40,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Lanes         uint32       `protobuf:"varint,41,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	Traffic       *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -467,6 +470,20 @@ func (x *Heartbeat) GetMoved() *api.Node {
 		return x.Moved
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetTraffic() *api.Traffic {
@@ -805,7 +822,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xe4\x02\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\x9d\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
@@ -816,7 +833,9 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x121\n" +
 	"\areports\x18\a \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12\x14\n" +
 	"\x05ended\x18\b \x03(\rR\x05ended\x12)\n" +
-	"\x05moved\x18\t \x01(\v2\x13.ledgerline.v1.NodeR\x05moved\x120\n" +
+	"\x05moved\x18\t \x01(\v2\x13.ledgerline.v1.NodeR\x05moved\x12!\n" +
+	"\fmemory_bytes\x18( \x01(\x04R\vmemoryBytes\x12\x14\n" +
+	"\x05lanes\x18) \x01(\rR\x05lanes\x120\n" +
 	"\atraffic\x18\n" +
 	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\xa4\x01\n" +
 	"\rCatalogChange\x12*\n" +

@@ -374,6 +374,8 @@ type Request struct {
 	TimeoutMs      uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// From a client: see DirectRequest.
 	Detour bool `protobuf:"varint,30,opt,name=detour,proto3" json:"detour,omitempty"`
+	// The quota.Account that it is charged to.
+	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Write
@@ -448,6 +450,13 @@ func (x *Request) GetDetour() bool {
 		return x.Detour
 	}
 	return false
+}
+
+func (x *Request) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1110,12 +1119,13 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12>\n" +
 	"\vpledge_step\x18\x0f \x01(\v2\x1b.ledgerline.wire.PledgeStepH\x00R\n" +
 	"pledgeStepB\x06\n" +
-	"\x04body\"\x99\b\n" +
+	"\x04body\"\xb3\b\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x16\n" +
-	"\x06detour\x18\x1e \x01(\bR\x06detour\x123\n" +
+	"\x06detour\x18\x1e \x01(\bR\x06detour\x12\x18\n" +
+	"\aaccount\x18( \x01(\x04R\aaccount\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
 	"\x03get\x18\x04 \x01(\v2\x19.ledgerline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +

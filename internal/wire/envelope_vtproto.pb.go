@@ -177,6 +177,7 @@ func (m *Request) CloneVT() *Request {
 	r.CatalogVersion = m.CatalogVersion
 	r.TimeoutMs = m.TimeoutMs
 	r.Detour = m.Detour
+	r.Account = m.Account
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -987,6 +988,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Detour != that.Detour {
+		return false
+	}
+	if this.Account != that.Account {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2303,6 +2307,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Account != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Detour {
 		i--
 		if m.Detour {
@@ -3428,6 +3439,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Detour {
 		n += 3
+	}
+	if m.Account != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Account))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5573,6 +5587,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Detour = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+			}
+			m.Account = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Account |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckReplicas", wireType)
@@ -8152,6 +8185,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Detour = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+			}
+			m.Account = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Account |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckReplicas", wireType)

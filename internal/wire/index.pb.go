@@ -241,7 +241,7 @@ type Fetch struct {
 	Received uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
 	// No feed has been missed, so the source may go on from what it last sent.
 	InStep bool `protobuf:"varint,4,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
-	// If not 0, any replica that has applied this LSN may answer, unconfirmed.
+	// If not 0, any replica that has applied this LSN may answer, unconfirmed. A leader that has not confirms its answer.
 	Needed     uint64 `protobuf:"varint,5,opt,name=needed,proto3" json:"needed,omitempty"`
 	WantsLease bool   `protobuf:"varint,6,opt,name=wants_lease,json=wantsLease,proto3" json:"wants_lease,omitempty"`
 	// How long changes wait at the index shard, if it is falling behind.
@@ -635,7 +635,9 @@ type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Unless 0, the read is refused once the shard has logged this build's removal.
-	Build         uint32 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	Build uint32 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	// If not 0, the caller has room for records of this size, on average.
+	RecordBytes   uint32 `protobuf:"varint,3,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,12 +686,21 @@ func (x *Read) GetBuild() uint32 {
 	return 0
 }
 
+func (x *Read) GetRecordBytes() uint32 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
 type ReadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each key. An absent record has version 0.
-	Records       [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	Versions      []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Lsn           uint64   `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Records  [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Lsn      uint64   `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	// If not 0, the records did not fit and none is sent. This is the size of a large one.
+	RecordBytes   uint32 `protobuf:"varint,4,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +752,13 @@ func (x *ReadReply) GetVersions() []uint64 {
 func (x *ReadReply) GetLsn() uint64 {
 	if x != nil {
 		return x.Lsn
+	}
+	return 0
+}
+
+func (x *ReadReply) GetRecordBytes() uint32 {
+	if x != nil {
+		return x.RecordBytes
 	}
 	return 0
 }
@@ -1012,14 +1030,16 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"%\n" +
 	"\n" +
 	"ChunkReply\x12\x17\n" +
-	"\await_us\x18\x01 \x01(\rR\x06waitUs\"0\n" +
+	"\await_us\x18\x01 \x01(\rR\x06waitUs\"S\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\rR\x05build\"S\n" +
+	"\x05build\x18\x02 \x01(\rR\x05build\x12!\n" +
+	"\frecord_bytes\x18\x03 \x01(\rR\vrecordBytes\"v\n" +
 	"\tReadReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x10\n" +
-	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"\xb1\x01\n" +
+	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\x12!\n" +
+	"\frecord_bytes\x18\x04 \x01(\rR\vrecordBytes\"\xb1\x01\n" +
 	"\vBucketReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1d\n" +
 	"\n" +

@@ -207,6 +207,7 @@ func (m *Read) CloneVT() *Read {
 	}
 	r := new(Read)
 	r.Build = m.Build
+	r.RecordBytes = m.RecordBytes
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -233,6 +234,7 @@ func (m *ReadReply) CloneVT() *ReadReply {
 	}
 	r := new(ReadReply)
 	r.Lsn = m.Lsn
+	r.RecordBytes = m.RecordBytes
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -644,6 +646,9 @@ func (this *Read) EqualVT(that *Read) bool {
 	if this.Build != that.Build {
 		return false
 	}
+	if this.RecordBytes != that.RecordBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -679,6 +684,9 @@ func (this *ReadReply) EqualVT(that *ReadReply) bool {
 		}
 	}
 	if this.Lsn != that.Lsn {
+		return false
+	}
+	if this.RecordBytes != that.RecordBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1347,6 +1355,11 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Build != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Build))
 		i--
@@ -1393,6 +1406,11 @@ func (m *ReadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordBytes))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Lsn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lsn))
@@ -1880,6 +1898,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.Build != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Build))
 	}
+	if m.RecordBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1905,6 +1926,9 @@ func (m *ReadReply) SizeVT() (n int) {
 	}
 	if m.Lsn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lsn))
+	}
+	if m.RecordBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3263,6 +3287,25 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3437,6 +3480,25 @@ func (m *ReadReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lsn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5330,6 +5392,25 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5503,6 +5584,25 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lsn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

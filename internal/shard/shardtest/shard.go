@@ -223,7 +223,7 @@ func (e *env) Call(to uint32, req *wire.Request, timeout time.Duration, done fun
 			callee.parked = append(callee.parked, send)
 			return
 		}
-		e.stage.queue(&Step{Kind: Answer, From: e.ID, To: to, Request: req, take: func() { finish(reply) }})
+		e.stage.queue(&Step{Kind: Answer, Reply: reply, From: e.ID, To: to, Request: req, take: func() { finish(reply) }})
 	}
 	send = func() {
 		if !finished && !e.dead {

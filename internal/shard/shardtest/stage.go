@@ -39,8 +39,9 @@ type Step struct {
 	Kind Kind
 	// From is the shard that began it. To is the shard asked, also in an Answer.
 	From, To uint32
-	// Request is set for Send and Answer, and Command for Commit.
+	// Request is set for Send and Answer, Reply for Answer, and Command for Commit.
 	Request *wire.Request
+	Reply   *wire.Reply
 	Command []byte
 
 	leader *term // for Commit and Confirm

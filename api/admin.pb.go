@@ -71,7 +71,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type CatalogRequest struct {
@@ -140,6 +140,7 @@ type AlterRequest struct {
 	//	*AlterRequest_Spread
 	//	*AlterRequest_DrainNode
 	//	*AlterRequest_UndrainNode
+	//	*AlterRequest_SetReplicas
 	//	*AlterRequest_CreateApiKey
 	//	*AlterRequest_RevokeApiKey
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
@@ -268,6 +269,15 @@ func (x *AlterRequest) GetUndrainNode() string {
 	return ""
 }
 
+func (x *AlterRequest) GetSetReplicas() *SetReplicas {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SetReplicas); ok {
+			return x.SetReplicas
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetCreateApiKey() *APIKey {
 	if x != nil {
 		if x, ok := x.Change.(*AlterRequest_CreateApiKey); ok {
@@ -338,6 +348,11 @@ type AlterRequest_UndrainNode struct {
 	UndrainNode string `protobuf:"bytes,9,opt,name=undrain_node,json=undrainNode,proto3,oneof"`
 }
 
+type AlterRequest_SetReplicas struct {
+	// Returns at once. The replicas are added or removed while the shards serve.
+	SetReplicas *SetReplicas `protobuf:"bytes,25,opt,name=set_replicas,json=setReplicas,proto3,oneof"`
+}
+
 type AlterRequest_CreateApiKey struct {
 	// Gives the nodes a few seconds to hear of it. The catalog sets the id.
 	CreateApiKey *APIKey `protobuf:"bytes,11,opt,name=create_api_key,json=createApiKey,proto3,oneof"`
@@ -366,15 +381,19 @@ func (*AlterRequest_DrainNode) isAlterRequest_Change() {}
 
 func (*AlterRequest_UndrainNode) isAlterRequest_Change() {}
 
+func (*AlterRequest_SetReplicas) isAlterRequest_Change() {}
+
 func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
 
 type CreateTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Key           []string               `protobuf:"bytes,2,rep,name=key,proto3" json:"key,omitempty"`
-	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Key    []string               `protobuf:"bytes,2,rep,name=key,proto3" json:"key,omitempty"`
+	Shards uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	// 3 or 5, for its indexes too. 0 stands for three.
+	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +449,67 @@ func (x *CreateTable) GetShards() uint32 {
 	return 0
 }
 
+func (x *CreateTable) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+type SetReplicas struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the catalog.
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// 3 or 5.
+	Replicas      uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicas) Reset() {
+	*x = SetReplicas{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicas) ProtoMessage() {}
+
+func (x *SetReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
+func (*SetReplicas) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetReplicas) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SetReplicas) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type CreateIndex struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          *IndexName             `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -440,7 +520,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +532,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +545,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateIndex) GetName() *IndexName {
@@ -492,7 +572,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +584,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +597,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexName) GetTable() string {
@@ -546,7 +626,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +638,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +651,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -605,7 +685,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +697,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +710,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -659,7 +739,7 @@ type IndexStatusReply struct {
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +751,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +764,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -764,7 +844,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +856,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +869,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -841,7 +921,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +933,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +946,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -914,7 +994,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1006,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1019,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -995,7 +1075,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1087,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1100,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -1041,7 +1121,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1133,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1146,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -1097,7 +1177,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1189,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1202,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -1158,7 +1238,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1250,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1263,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -1223,7 +1303,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1315,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1328,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -1322,7 +1402,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1414,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1427,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type StatusReply struct {
@@ -1367,7 +1447,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1459,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1472,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -1457,7 +1537,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1549,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1562,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1533,7 +1613,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1625,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1638,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -1594,7 +1674,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1686,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1699,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -1659,7 +1739,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1751,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1764,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -1731,7 +1811,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1823,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1836,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GiveUpRequest) GetNode() string {
@@ -1775,7 +1855,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1867,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1880,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -1817,7 +1897,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"<\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xf6\x04\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xb7\x05\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -1831,17 +1911,22 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spread\x18\a \x01(\v2\x1c.ledgerline.v1.DeclareSpreadH\x00R\x06spread\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\b \x01(\tH\x00R\tdrainNode\x12#\n" +
-	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12=\n" +
+	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12?\n" +
+	"\fset_replicas\x18\x19 \x01(\v2\x1a.ledgerline.v1.SetReplicasH\x00R\vsetReplicas\x12=\n" +
 	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestIdB\b\n" +
-	"\x06change\"K\n" +
+	"\x06change\"g\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"{\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"?\n" +
+	"\vSetReplicas\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\"{\n" +
 	"\vCreateIndex\x12,\n" +
 	"\x04name\x18\x01 \x01(\v2\x18.ledgerline.v1.IndexNameR\x04name\x12>\n" +
 	"\n" +
@@ -1980,92 +2065,94 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
 	(*AlterRequest)(nil),         // 2: ledgerline.v1.AlterRequest
 	(*CreateTable)(nil),          // 3: ledgerline.v1.CreateTable
-	(*CreateIndex)(nil),          // 4: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),            // 5: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 6: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 7: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 8: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 9: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 10: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 11: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 12: ledgerline.v1.RevocationLists
-	(*RevokeReply)(nil),          // 13: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 14: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 15: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 16: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 17: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 18: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 19: ledgerline.v1.NodeStatus
-	(*Traffic)(nil),              // 20: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 21: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 22: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 23: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),          // 24: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 25: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),      // 26: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 27: ledgerline.v1.Index
-	(*Spread)(nil),               // 28: ledgerline.v1.Spread
-	(*Node)(nil),                 // 29: ledgerline.v1.Node
-	(*Shard)(nil),                // 30: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 31: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 32: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 33: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 34: ledgerline.v1.CheckReplicasReply
+	(*SetReplicas)(nil),          // 4: ledgerline.v1.SetReplicas
+	(*CreateIndex)(nil),          // 5: ledgerline.v1.CreateIndex
+	(*IndexName)(nil),            // 6: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 7: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 8: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 9: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 10: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 11: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 12: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 13: ledgerline.v1.RevocationLists
+	(*RevokeReply)(nil),          // 14: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 15: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 16: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 17: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 18: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 19: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 20: ledgerline.v1.NodeStatus
+	(*Traffic)(nil),              // 21: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 22: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 23: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 24: ledgerline.v1.GiveUpRequest
+	(*GiveUpReply)(nil),          // 25: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 26: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),      // 27: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 28: ledgerline.v1.Index
+	(*Spread)(nil),               // 29: ledgerline.v1.Spread
+	(*Node)(nil),                 // 30: ledgerline.v1.Node
+	(*Shard)(nil),                // 31: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 32: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 34: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 35: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
-	4,  // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	5,  // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	5,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	5,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	6,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	25, // 6: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	5,  // 7: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	26, // 8: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	5,  // 9: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	27, // 10: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	28, // 11: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	11, // 12: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	0,  // 13: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	16, // 14: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	19, // 15: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	22, // 16: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	8,  // 17: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	29, // 18: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	20, // 19: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	21, // 20: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	21, // 21: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	30, // 22: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	31, // 23: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	1,  // 24: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 25: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	5,  // 26: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	9,  // 27: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	32, // 28: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	17, // 29: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	23, // 30: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	12, // 31: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	14, // 32: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	33, // 33: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	7,  // 34: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	8,  // 35: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	10, // 36: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	34, // 37: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	18, // 38: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	24, // 39: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	13, // 40: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	15, // 41: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
+	6,  // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	6,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	6,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	7,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	4,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
+	26, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	6,  // 8: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	27, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	6,  // 10: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	28, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	29, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	12, // 13: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	0,  // 14: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	17, // 15: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	20, // 16: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	23, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	9,  // 18: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	30, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	21, // 20: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	22, // 21: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	22, // 22: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	31, // 23: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	32, // 24: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	1,  // 25: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 26: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	6,  // 27: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	10, // 28: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	33, // 29: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	18, // 30: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	24, // 31: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	13, // 32: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	15, // 33: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	34, // 34: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	8,  // 35: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	9,  // 36: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	11, // 37: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	35, // 38: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	19, // 39: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	25, // 40: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	14, // 41: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	16, // 42: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	34, // [34:43] is the sub-list for method output_type
+	25, // [25:34] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2085,17 +2172,18 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_Spread)(nil),
 		(*AlterRequest_DrainNode)(nil),
 		(*AlterRequest_UndrainNode)(nil),
+		(*AlterRequest_SetReplicas)(nil),
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
 	}
-	file_api_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -689,6 +689,8 @@ type Table struct {
 	Key     []string               `protobuf:"bytes,3,rep,name=key,proto3" json:"key,omitempty"`
 	Ranges  []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	Indexes []*Index               `protobuf:"bytes,5,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// For each of its shards, and its indexes'. 0 stands for three.
+	Replicas uint32 `protobuf:"varint,15,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its shards are being told to refuse requests. It keeps its name until all have logged that.
 	Dropping      bool   `protobuf:"varint,6,opt,name=dropping,proto3" json:"dropping,omitempty"`
 	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
@@ -759,6 +761,13 @@ func (x *Table) GetIndexes() []*Index {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *Table) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
 }
 
 func (x *Table) GetDropping() bool {
@@ -1199,7 +1208,9 @@ type Shard struct {
 	Provisional bool   `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	Version     uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The members that were added, and are not yet known to have caught up.
-	Joining       []uint64 `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	Joining []uint64 `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	// How many replicas it is to have: its table's number. 0 stands for three.
+	Replicas      uint32 `protobuf:"varint,14,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1313,13 @@ func (x *Shard) GetJoining() []uint64 {
 		return x.Joining
 	}
 	return nil
+}
+
+func (x *Shard) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
 }
 
 type Member struct {
@@ -1428,13 +1446,14 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\bREPLACED\x10\x03\"3\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x06R\x05start\"\xd1\x01\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\"\xed\x01\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x03 \x03(\tR\x03key\x12,\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x14.ledgerline.v1.RangeR\x06ranges\x12.\n" +
 	"\aindexes\x18\x05 \x03(\v2\x14.ledgerline.v1.IndexR\aindexes\x12\x1a\n" +
+	"\breplicas\x18\x0f \x01(\rR\breplicas\x12\x1a\n" +
 	"\bdropping\x18\x06 \x01(\bR\bdropping\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\"\x95\x02\n" +
 	"\x0fIndexDefinition\x12\x1c\n" +
@@ -1480,7 +1499,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
 	"\vUnindexable\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x81\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9d\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1491,7 +1510,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x10preferred_leader\x18\a \x01(\rR\x0fpreferredLeader\x12 \n" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x18\n" +
-	"\ajoining\x18\t \x03(\x04R\ajoining\"(\n" +
+	"\ajoining\x18\t \x03(\x04R\ajoining\x12\x1a\n" +
+	"\breplicas\x18\x0e \x01(\rR\breplicas\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +

@@ -253,6 +253,7 @@ components:
       properties:
         key: &fields {type: array, minItems: 1, maxItems: 8, uniqueItems: true, items: &field {$ref: "#/components/schemas/FieldName"}}
         shards: &shards {$ref: "#/components/schemas/Shards"}
+        replicas: &replicas {enum: [3, 5], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
         timeout_ms: *count
       examples:
         - {key: [id], shards: 4}
@@ -304,11 +305,12 @@ components:
         lag_ms: {$ref: "#/components/schemas/Lag", description: In every page of an index.}
     Table:
       type: object
-      required: [name, key, shards, indexes]
+      required: [name, key, shards, replicas, indexes]
       properties:
         name: &name {$ref: "#/components/schemas/Name"}
         key: *fields
         shards: *shards
+        replicas: *replicas
         indexes: {type: array, items: *name}
         dropping: {type: boolean, description: A drop has begun and waits for some shards.}
         unconfirmed: {type: boolean, description: "The catalog did not answer, so this is from the node's own copy."}

@@ -29,12 +29,14 @@ type TableSpec struct {
 	Key []string
 	// Shards is fixed for the table's life. With 0, the cluster chooses.
 	Shards int
+	// Replicas is 3 or 5, for the table and its indexes. With 0 it is 3.
+	Replicas int
 }
 
 // Create returns once the table serves. It succeeds if the same table exists.
 func (t Table) Create(ctx context.Context, spec TableSpec) error {
 	_, err := t.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{
-		CreateTable: &api.CreateTable{Name: t.name, Key: spec.Key, Shards: uint32(spec.Shards)},
+		CreateTable: &api.CreateTable{Name: t.name, Key: spec.Key, Shards: uint32(spec.Shards), Replicas: uint32(spec.Replicas)},
 	}})
 	return err
 }

@@ -30,7 +30,7 @@ func TestHTTP(t *testing.T) {
 }
 
 func httpTables(c curl) {
-	const table = `{"name":"tables","key":["a","b"],"shards":3,"indexes":[]}`
+	const table = `{"name":"tables","key":["a","b"],"shards":3,"replicas":3,"indexes":[]}`
 	for range 2 {
 		c.equal(c.ok("PUT tables", `{"key": ["a", "b"], "shards": 3}`).text, table)
 	}

@@ -8,6 +8,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"slices"
@@ -133,6 +134,8 @@ func Altered(req *api.AlterRequest) string {
 		return c.PauseBuild.GetTable()
 	case *api.AlterRequest_ResumeBuild:
 		return c.ResumeBuild.GetTable()
+	case *api.AlterRequest_SetReplicas:
+		return cmp.Or(c.SetReplicas.GetTable(), AllTables)
 	case *api.AlterRequest_Spread:
 		return c.Spread.GetName().GetTable()
 	}

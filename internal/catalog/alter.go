@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -38,7 +37,7 @@ func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
 		if earlier() != nil {
 			return nil
 		}
-		if req.GetCreateTable() != nil && !l.canPlace() {
+		if req.GetCreateTable() != nil && !l.canPlace(max(int(req.GetCreateTable().Replicas), api.DefaultReplicas)) {
 			return notYet("too few nodes are up to place new shards; see `ledgerline status`")
 		}
 		return l.nameInUse(req)
@@ -98,6 +97,8 @@ func (l *leader) decide(e *edit, req *api.AlterRequest, subject *wire.AlterOutco
 		return l.pause(e, c.PauseBuild, true)
 	case *api.AlterRequest_ResumeBuild:
 		return l.pause(e, c.ResumeBuild, false)
+	case *api.AlterRequest_SetReplicas:
+		return l.setReplicas(e, c.SetReplicas)
 	case *api.AlterRequest_DrainNode:
 		return l.drain(e, c.DrainNode, true)
 	case *api.AlterRequest_UndrainNode:
@@ -154,20 +155,26 @@ func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOut
 		if !slices.Equal(t.Key, c.Key) || c.Shards != 0 && int(c.Shards) != len(t.Ranges) {
 			return api.Errorf(api.Error_INVALID, "table %q already exists, with key %q and %d shards; drop it first, or choose another name", t.Name, t.Key, len(t.Ranges))
 		}
+		if c.Replicas != 0 && int(c.Replicas) != t.WantedReplicas() {
+			return api.Errorf(api.Error_INVALID, "table %q already exists, with %d replicas; `ledgerline replicas set` changes that", t.Name, t.WantedReplicas())
+		}
 		subject.Table = t.Id
 		return nil
 	}
+	if err := checkRoom(l.ahead, c.Replicas); err != nil {
+		return err
+	}
 	byDefault := min(max(len(l.ahead.Nodes()), minDefaultTableShards), maxDefaultShards)
 	shards := cmp.Or(c.Shards, uint32(byDefault))
-	if err := l.checkCapacity(0, layout{baseShards: int(shards), replicas: placement.Replicas}); err != nil {
+	if err := l.checkCapacity(0, layout{baseShards: int(shards), replicas: cmp.Or(int(c.Replicas), api.DefaultReplicas)}); err != nil {
 		return err
 	}
 	if l.ahead.Provisional() {
 		e.shard(api.CatalogShard).Provisional = false
 	}
 	e.last.Table++
-	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Version: e.version}
-	t.Ranges = l.createShards(e, t.Id, 0, shards)
+	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Replicas: c.Replicas, Version: e.version}
+	t.Ranges = l.createShards(e, t, 0, shards)
 	e.tables[t.Id], subject.Table = t, t.Id
 	l.term.Log().Info("table created", "table", t.Name, "shards", len(t.Ranges))
 	return nil

@@ -31,10 +31,10 @@ func (l *leader) tendTable(t *api.Table) {
 func (l *leader) tendBuild(e *edit, t *api.Table, x *api.Index) {
 	switch x.State {
 	case api.Index_SAMPLING:
-		if s := l.sample(t, x); s.pending == 0 && l.canPlace() {
+		if s := l.sample(t, x); s.pending == 0 && l.canPlace(t.WantedReplicas()) {
 			next := l.setState(e, t, x, api.Index_BUILDING)
 			next.Frozen = s.spreads(len(t.Ranges), x.Definition.Shards)
-			next.Ranges = l.createShards(e, t.Id, x.Build, x.Definition.Shards)
+			next.Ranges = l.createShards(e, t, x.Build, x.Definition.Shards)
 		}
 	case api.Index_BUILDING, api.Index_READY:
 		l.tendKept(e, t, x)
@@ -63,7 +63,7 @@ func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 		next.Failure = "some records cannot be indexed; change or delete them, then create the index again"
 		next.Unindexable = unindexable
 	case lost:
-		if l.canPlace() {
+		if l.canPlace(t.WantedReplicas()) {
 			l.rebuild(e, t, x, reports)
 		}
 	case x.State == api.Index_READY, heldBack(t, x):
@@ -110,7 +110,7 @@ func (l *leader) rebuild(e *edit, t *api.Table, old *api.Index, reports []*wire.
 		Frozen: spreads(old, reports), Rebuild: old.Rebuild || old.State == api.Index_READY,
 	}
 	addBuild(e, t, x)
-	x.Ranges = l.createShards(e, t.Id, x.Build, x.Definition.Shards)
+	x.Ranges = l.createShards(e, t, x.Build, x.Definition.Shards)
 }
 
 // heldBack reports whether a unique rebuild waits for a build that it replaces.

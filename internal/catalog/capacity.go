@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/quota"
 )
 
@@ -39,7 +38,7 @@ func (y layout) bytes() int {
 
 // layoutOf counts builds that have no shards yet, and those that have not yet gone.
 func (l *leader) layoutOf(t *api.Table) layout {
-	y := layout{baseShards: len(t.Ranges), replicas: placement.Replicas}
+	y := layout{baseShards: len(t.Ranges), replicas: t.WantedReplicas()}
 	for _, x := range t.Indexes {
 		if x.State != api.Index_FAILED {
 			y.indexShards += int(x.Definition.GetShards())
@@ -50,11 +49,8 @@ func (l *leader) layoutOf(t *api.Table) layout {
 
 // checkCapacity refuses a layout for a table, whose id is 0 if it is new, that the cluster cannot carry.
 func (l *leader) checkCapacity(id uint32, wanted layout) *api.Error {
-	nodes, memory, lanes := 0, 0, maxUsefulLanes
+	nodes, memory, lanes := activeNodes(l.ahead), 0, maxUsefulLanes
 	for _, n := range l.ahead.Nodes() {
-		if n.State == api.Node_ACTIVE {
-			nodes++
-		}
 		if h := l.roll.heard[n.Id]; h.MemoryBytes != 0 {
 			memory, lanes = min(cmp.Or(memory, h.MemoryBytes), h.MemoryBytes), min(lanes, h.Lanes)
 		}

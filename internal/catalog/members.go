@@ -96,13 +96,13 @@ func (l *leader) newMember(e *edit, node uint32) *api.Member {
 func (l *leader) plan() *placement.Plan {
 	var nodes []placement.Node
 	for _, n := range l.ahead.Nodes() {
-		nodes = append(nodes, placement.Node{ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id), Emptying: n.State != api.Node_ACTIVE})
+		nodes = append(nodes, placement.Node{ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id), Emptying: n.State != api.Node_ACTIVE, Gone: !current(n)})
 	}
 	var shards []placement.Shard
 	for _, s := range l.ahead.Shards() {
 		leader, report := l.roll.heard.leader(s)
 		p := placement.Shard{
-			ID: s.Id, Group: uint64(s.Table)<<32 | uint64(s.Build),
+			ID: s.Id, Group: uint64(s.Table)<<32 | uint64(s.Build), Replicas: s.WantedReplicas(),
 			Preferred: s.PreferredLeader, Leader: leader, Healthy: int(report.GetHealthyReplicas()),
 		}
 		for _, m := range s.Members {
@@ -120,8 +120,8 @@ func (l *leader) plan() *placement.Plan {
 	return placement.New(nodes, shards)
 }
 
-// canPlace reports whether new shards can be given good places now.
-func (l *leader) canPlace() bool {
+// canPlace reports whether new shards of so many replicas can be given good places now.
+func (l *leader) canPlace(replicas int) bool {
 	known, up := 0, 0
 	for _, n := range l.ahead.Nodes() {
 		if n.State == api.Node_ACTIVE && l.roll.heard.up(n.Id) {
@@ -132,25 +132,25 @@ func (l *leader) canPlace() bool {
 		}
 	}
 	// With a majority of its replicas up, a shard is as safe as any with a node down.
-	return l.roll.called() && up > min(known, placement.Replicas)/2
+	return l.roll.called() && up > min(known, replicas)/2
 }
 
 // createShards makes the shards of a table, or of a build if that is not zero,
 // and divides the hashes evenly among them. It needs canPlace.
-func (l *leader) createShards(e *edit, table, build, count uint32) []*api.Range {
+func (l *leader) createShards(e *edit, t *api.Table, build, count uint32) []*api.Range {
 	kind := api.Shard_BASE
 	if build != 0 {
 		kind = api.Shard_INDEX
 	}
 	var ranges []*api.Range
-	for i, placed := range l.plan().Place(e.last.Shard+1, int(count)) {
-		s := &api.Shard{Id: placed.ID, Kind: kind, Table: table, Build: build, PreferredLeader: placed.Preferred, Version: e.version}
+	for i, placed := range l.plan().Place(e.last.Shard+1, int(count), t.WantedReplicas()) {
+		s := &api.Shard{Id: placed.ID, Kind: kind, Table: t.Id, Build: build, Replicas: t.Replicas, PreferredLeader: placed.Preferred, Version: e.version}
 		for _, node := range placed.Staying {
 			s.Members = append(s.Members, l.newMember(e, node))
 		}
 		// A group of two could not outlive the loss of either, so absent nodes make up the number.
 		for _, n := range l.ahead.Nodes() {
-			if len(s.Members) < placement.Replicas && current(n) && !slices.Contains(placed.Staying, n.Id) {
+			if len(s.Members) < t.WantedReplicas() && current(n) && !slices.Contains(placed.Staying, n.Id) {
 				s.Members = append(s.Members, l.newMember(e, n.Id))
 			}
 		}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -102,8 +101,8 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 			others++
 		}
 	}
-	if others < placement.Replicas {
-		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, placement.Replicas)
+	if wanted := l.ahead.MostReplicas(); others < wanted {
+		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, wanted)
 	}
 	e.node(n.Id).State = api.Node_DRAINING
 	return nil

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
@@ -59,7 +58,7 @@ func shardProblems(view *topology.View, status *api.StatusReply) (all []string) 
 					awaited = append(awaited, n.Name)
 				}
 			}
-		case int(s.HealthyReplicas) < min(nodes, placement.Replicas):
+		case int(s.HealthyReplicas) < min(nodes, s.Shard.WantedReplicas()):
 			weak = append(weak, id)
 		}
 	}

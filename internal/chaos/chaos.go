@@ -62,6 +62,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Founders == 0 && cfg.Workload.Seed%2 == 0 {
 		cfg.Founders = 1
 	}
+	cfg.drawReplicas()
 	done := 0
 	err = play(ctx, cfg, mixDemands, func(lab *Lab) error {
 		load, stop := context.WithCancel(ctx)

@@ -37,6 +37,7 @@ var faults = []fault{
 	{"cut-pair", 3, (*nemesis).cutPair},
 	{"ragged-heal", 2, (*nemesis).raggedHeal},
 	{"failpoint-alter-state", 2, (*nemesis).alterState},
+	{"change-replicas", 1, (*nemesis).changeReplicas},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

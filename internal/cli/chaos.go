@@ -47,6 +47,7 @@ and once all have ended, run one more part with --duration 0 --audit.`,
 	flags.StringVar(&o.Dir, "dir", "", "the folder for the results (default: chaos-SEED)")
 	flags.IntVar(&o.Nodes, "nodes", 9, "how many nodes to start")
 	flags.IntVar(&o.Workload.Shards, "shards", 300, "how many base shards to create")
+	flags.Uint32Var(&o.Workload.Replicas, "replicas", 0, "how many replicas the tables and the catalog start with (default: 5 for one seed in three, given five nodes)")
 	flags.IntVar(&o.Workload.Rate, "rate", 1000, "pieces of work a second, each of one call or a few")
 	flags.IntVar(&o.Workload.Clients, "clients", 96, "how many calls may be open at once")
 	flags.StringSliceVar(&o.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))

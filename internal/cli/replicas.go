@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -17,7 +18,45 @@ import (
 )
 
 func replicasCommand() *cobra.Command {
-	return group("replicas", "Compare the replicas of shards", replicasVerifyCommand())
+	return group("replicas", "Choose how many replicas there are, and compare them", replicasSetCommand(), replicasVerifyCommand())
+}
+
+func replicasSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set {TABLE | --catalog} {3 | 5}",
+		Short: "Change how many replicas a table and its indexes have, or the catalog",
+		Long: `Five replicas go on serving while two nodes are away, and need five nodes. They take
+two thirds more disk, and each write waits for three syncs instead of two. The command
+returns at once, and replicas are added or removed while the shards serve.`,
+		Example: "  ledgerline replicas set --catalog 5\n  ledgerline replicas set accounts 5",
+		Args:    argsFrom(1, 2),
+	}
+	catalog := cmd.Flags().Bool("catalog", false, "change the catalog instead of a table")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		replicas, err := strconv.ParseUint(args[len(args)-1], 10, 32)
+		if err != nil || *catalog != (len(args) == 1) || args[0] == "" {
+			return fmt.Errorf("usage: %s\nFor example:\n%s", cmd.UseLine(), cmd.Example)
+		}
+		change, subject := &api.SetReplicas{Replicas: uint32(replicas)}, "The catalog"
+		if !*catalog {
+			change.Table, subject = args[0], "Table "+args[0]
+		}
+		if _, err := r.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_SetReplicas{SetReplicas: change}}); err != nil {
+			return err
+		}
+		return r.show(struct{}{}, func() {
+			r.say("%s is to have %d replicas; `ledgerline status --shards` shows how far that is.", subject, replicas)
+			r.adviseOnCatalog(r.view(ctx))
+		})
+	})
+}
+
+// adviseOnCatalog points out that a table is repaired only while the catalog serves.
+func (p printer) adviseOnCatalog(view *topology.View) {
+	catalog := view.Shard(api.CatalogShard)
+	if most := view.MostReplicas(); catalog != nil && catalog.WantedReplicas() < most {
+		p.say("The catalog has only %d replicas, and nothing is repaired while it is down. Consider `ledgerline replicas set --catalog %d`.", catalog.WantedReplicas(), most)
+	}
 }
 
 // replicasReport is what `replicas verify` found. It lists only the shards that are not known to be alike.

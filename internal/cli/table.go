@@ -26,6 +26,7 @@ func tableCreateCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&spec.Key, "key", []string{"id"}, "the fields that identify a record")
 	cmd.Flags().IntVar(&spec.Shards, "shards", 0, "how many shards it has, for good (0 lets the cluster choose)")
+	cmd.Flags().IntVar(&spec.Replicas, "replicas", 0, "how many replicas it and its indexes have: 3 or 5 (default 3)")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if err := r.Table(args[0]).Create(ctx, spec); err != nil {
 			return err
@@ -36,6 +37,7 @@ func tableCreateCommand() *cobra.Command {
 		}
 		return r.show(describe.NewTable(table), func() {
 			r.say("Table %s serves, with key %s and %d shards.", table.Name, list(table.Key), len(table.Ranges))
+			r.adviseOnCatalog(r.view(ctx))
 		})
 	})
 }
@@ -44,13 +46,13 @@ func tableListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the tables", Example: "  ledgerline table list", Args: argsFrom(0, 0)}
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		var tables []describe.Table
-		rows := [][]any{{"TABLE", "KEY", "SHARDS", "INDEXES"}}
+		rows := [][]any{{"TABLE", "KEY", "SHARDS", "REPLICAS", "INDEXES"}}
 		for _, table := range r.view(ctx).Tables() {
 			t, name := describe.NewTable(table), table.Name
 			if t.Dropping {
 				name += " (dropping)"
 			}
-			tables, rows = append(tables, t), append(rows, []any{name, list(t.Key), t.Shards, list(t.Indexes)})
+			tables, rows = append(tables, t), append(rows, []any{name, list(t.Key), t.Shards, t.Replicas, list(t.Indexes)})
 		}
 		return r.show(map[string]any{"tables": tables}, func() { r.grid(rows) })
 	})

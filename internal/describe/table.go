@@ -12,10 +12,11 @@ import (
 
 // Table is a table, with the names of its indexes.
 type Table struct {
-	Name    string   `json:"name"`
-	Key     []string `json:"key"`
-	Shards  int      `json:"shards"`
-	Indexes []string `json:"indexes"`
+	Name     string   `json:"name"`
+	Key      []string `json:"key"`
+	Shards   int      `json:"shards"`
+	Replicas int      `json:"replicas"`
+	Indexes  []string `json:"indexes"`
 	// Dropping says that the table is being dropped, and still has its name.
 	Dropping bool `json:"dropping,omitzero"`
 	// Unconfirmed says that the catalog did not answer, so the table may be gone or have changed.
@@ -24,7 +25,7 @@ type Table struct {
 
 // NewTable describes a table.
 func NewTable(table *api.Table) Table {
-	shown := Table{Name: table.Name, Key: table.Key, Shards: len(table.Ranges), Dropping: table.Dropping}
+	shown := Table{Name: table.Name, Key: table.Key, Shards: len(table.Ranges), Replicas: table.WantedReplicas(), Dropping: table.Dropping}
 	for _, x := range NamedIndexes(table) {
 		shown.Indexes = append(shown.Indexes, x.Name)
 	}

@@ -13,8 +13,9 @@ import (
 
 type tableBody struct {
 	common
-	Key    []string `json:"key"`
-	Shards *uint32  `json:"shards"`
+	Key      []string `json:"key"`
+	Shards   *uint32  `json:"shards"`
+	Replicas *uint32  `json:"replicas"`
 }
 
 type tablesReply struct {
@@ -30,6 +31,12 @@ func (s server) createTable(ctx context.Context, t target, b tableBody) (describ
 		return describe.Table{}, err
 	}
 	create := &api.CreateTable{Name: t.table, Key: b.Key, Shards: shards}
+	if b.Replicas != nil {
+		if err := schema.CheckReplicas(*b.Replicas); err != nil {
+			return describe.Table{}, err
+		}
+		create.Replicas = *b.Replicas
+	}
 	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
 		return describe.Table{}, err
 	}

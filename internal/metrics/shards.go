@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -22,7 +21,7 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 		case r.Term == 0:
 			waiting++
 		default:
-			if led[r.Shard] = r; int(r.HealthyReplicas) < min(len(shard.Members), placement.Replicas) {
+			if led[r.Shard] = r; int(r.HealthyReplicas) < min(len(shard.Members), shard.WantedReplicas()) {
 				weak++
 			}
 		}

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A copy takes disk and network from its sender and its receiver, so few run
 // at once. Repairs may use more than is left to moves for balance.
@@ -15,7 +18,7 @@ const (
 // Change is one step for one shard. Each of its nodes may be zero, for none.
 type Change struct {
 	Shard uint32
-	// The replica on Remove is to leave, once the new one on Add has caught up.
+	// The replica on Remove is to leave, once the new one on Add, if any, has caught up.
 	Add, Remove uint32
 	Preferred   uint32
 }
@@ -24,7 +27,7 @@ type Change struct {
 // when all is even, or when as much is under way as may be.
 func (p *Plan) Changes() []Change {
 	var changes []Change
-	for _, step := range []func(*shard) (Change, bool){p.repair, p.separate, p.unseat} {
+	for _, step := range []func(*shard) (Change, bool){p.shrink, p.repair, p.separate, p.unseat} {
 		for _, s := range p.shards {
 			if c, ok := step(s); ok {
 				changes = append(changes, c)
@@ -58,11 +61,12 @@ func (p *Plan) Changes() []Change {
 func (p *Plan) repair(s *shard) (Change, bool) {
 	var from *node
 	for _, n := range s.staying {
-		if n.evicts(s) && (from == nil || !n.Up) {
+		// What is missing comes first: a node that returns may be needed to make up the number, and cannot stop leaving.
+		if n.evicts(s) && (from == nil || !n.Up) && (len(s.staying) == s.wanted || n.Gone) {
 			from = n
 		}
 	}
-	if s.sender == nil || len(s.staying) >= Replicas && (from == nil || s.joining) {
+	if s.sender == nil || len(s.staying) > s.wanted || len(s.staying) == s.wanted && (from == nil || s.joining) {
 		return Change{}, false
 	}
 	to := p.target(s, from)
@@ -72,11 +76,31 @@ func (p *Plan) repair(s *shard) (Change, bool) {
 	return p.move(s, from, to), true
 }
 
+// shrink takes one replica from a shard that has more than it wants: one that is
+// of no use, or else the one whose loss leaves the zones and the nodes most even.
+func (p *Plan) shrink(s *shard) (Change, bool) {
+	if s.sender == nil || len(s.staying) <= s.wanted || s.joining || len(s.leaving) > 0 {
+		return Change{}, false
+	}
+	from := slices.MaxFunc(s.staying, func(a, b *node) int {
+		if a.keeps(s) != b.keeps(s) {
+			if a.keeps(s) {
+				return -1
+			}
+			return 1
+		}
+		return cmp.Or(s.crowding(a, nil)-s.crowding(b, nil), s.group.compareReplicas(a, b))
+	})
+	s.remove(from)
+	s.leaving, s.steady = append(s.leaving, from), false
+	return Change{Shard: s.id, Remove: from.ID}, true
+}
+
 // separate moves a replica out of a zone that has more than its part of them.
 func (p *Plan) separate(s *shard) (Change, bool) {
 	var from *node
 	for _, n := range s.staying {
-		crowded := s.crowding(n, nil) > (Replicas+p.zones-1)/max(p.zones, 1)
+		crowded := s.crowding(n, nil) > (s.wanted+p.zones-1)/max(p.zones, 1)
 		if crowded && n.keeps(s) && (from == nil || s.group.compareReplicas(n, from) > 0) {
 			from = n
 		}

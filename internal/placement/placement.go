@@ -1,7 +1,7 @@
 // Package placement decides which nodes hold a shard's replicas, and which of
 // them leads. It is a pure function of the cluster that it is shown.
 //
-// In order of importance it wants: three replicas on three nodes that are not
+// In order of importance it wants: each shard's replicas on as many nodes that are not
 // being emptied; as few of them in one zone as can be; each table and index
 // spread evenly, since load is even only within one of those; all replicas
 // spread evenly; and the same two for leaders. Every move that is not a repair
@@ -19,7 +19,7 @@ import (
 	"slices"
 )
 
-// Replicas is how many replicas a shard has, given as many nodes.
+// Replicas is how many replicas a shard has, given as many nodes, unless it asks for more.
 const Replicas = 3
 
 // The catalog's work grows with the cluster.
@@ -38,6 +38,8 @@ type Node struct {
 	Up   bool
 	// Emptying nodes are to give up all that they hold.
 	Emptying bool
+	// Gone nodes are emptying, and can never hold a replica again.
+	Gone bool
 }
 
 // Shard is where a shard is now, and how it is doing.
@@ -46,6 +48,8 @@ type Shard struct {
 	// Group is the same for the shards of one table, or of one index. The
 	// catalog's is zero.
 	Group uint64
+	// Replicas is how many it is to have, or zero for the usual number.
+	Replicas int
 	// Staying includes Joining. A node in Leaving cannot take a new replica yet.
 	Staying, Joining, Leaving []uint32
 	Preferred                 uint32
@@ -88,6 +92,7 @@ func (n *node) keeps(s *shard) bool { return n.Up && !n.evicts(s) }
 type shard struct {
 	id               uint32
 	group            *group
+	wanted           int
 	staying, leaving []*node
 	preferred        *node
 	// sender is the leader, which a new replica is copied from.
@@ -123,7 +128,7 @@ func New(nodes []Node, shards []Shard) *Plan {
 		if groups[in.Group] == nil {
 			groups[in.Group] = p.addGroup(in.Group == 0)
 		}
-		s := p.addShard(in.ID, groups[in.Group])
+		s := p.addShard(in.ID, groups[in.Group], in.Replicas)
 		for _, n := range find(in.Staying) {
 			s.add(n)
 		}
@@ -185,21 +190,21 @@ func (p *Plan) addGroup(catalog bool) *group {
 	return g
 }
 
-func (p *Plan) addShard(id uint32, g *group) *shard {
-	s := &shard{id: id, group: g}
+func (p *Plan) addShard(id uint32, g *group, replicas int) *shard {
+	s := &shard{id: id, group: g, wanted: cmp.Or(replicas, Replicas)}
 	g.shards = append(g.shards, s)
 	p.shards = append(p.shards, s)
 	return s
 }
 
 // Place finds nodes for a new group of shards, numbered from first. It needs
-// one node that is up and not emptying, and uses fewer than three if it must.
-func (p *Plan) Place(first uint32, count int) []Shard {
+// one node that is up and not emptying, and uses fewer than it is asked for if it must.
+func (p *Plan) Place(first uint32, count, replicas int) []Shard {
 	g := p.addGroup(false)
-	each := min(Replicas, len(p.open))
+	each := min(replicas, len(p.open))
 	g.fairShare = int32(count * each / len(p.open))
 	for i := range count {
-		s := p.addShard(first+uint32(i), g)
+		s := p.addShard(first+uint32(i), g, replicas)
 		s.unborn, s.steady = true, true
 		for range each {
 			s.add(p.target(s, nil))
@@ -217,7 +222,7 @@ func (p *Plan) Place(first uint32, count int) []Shard {
 	}
 	placed := make([]Shard, count)
 	for i, s := range g.shards {
-		placed[i] = Shard{ID: s.id, Preferred: s.preferred.ID}
+		placed[i] = Shard{ID: s.id, Replicas: replicas, Preferred: s.preferred.ID}
 		for _, n := range s.staying {
 			placed[i].Staying = append(placed[i].Staying, n.ID)
 		}

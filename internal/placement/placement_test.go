@@ -57,7 +57,7 @@ func (c *cluster) plan() *Plan {
 
 func (c *cluster) create(count int) {
 	first := uint32(len(c.shards) + 1)
-	for _, s := range c.plan().Place(first, count) {
+	for _, s := range c.plan().Place(first, count, Replicas) {
 		s.Group = uint64(first)
 		c.shards = append(c.shards, s)
 	}
@@ -92,6 +92,9 @@ func (c *cluster) apply(changes []Change) {
 			if all++; received[to] > repairsPerNode || all > copiesInAll {
 				c.Fatalf("too many copies at once: %v", received)
 			}
+		}
+		if change.Add == 0 {
+			s.Staying = slices.DeleteFunc(s.Staying, func(id uint32) bool { return id == change.Remove })
 		}
 		if change.Preferred != 0 {
 			s.Preferred = change.Preferred
@@ -342,7 +345,7 @@ func TestRandomHistoriesSettle(t *testing.T) {
 func BenchmarkPlace900(b *testing.B) {
 	c := newCluster(b, 900, 3, 30)
 	for b.Loop() {
-		c.plan().Place(100, 270)
+		c.plan().Place(100, 270, Replicas)
 	}
 }
 

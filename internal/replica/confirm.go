@@ -77,7 +77,7 @@ func (t *term) tenure() *wire.Tenure {
 	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
 		return nil
 	}
-	tenure := &wire.Tenure{Term: t.number, Followers: make([]uint64, 0, 2)}
+	tenure := &wire.Tenure{Term: t.number, Followers: make([]uint64, 0, len(t.r.applied.Group.Voters))}
 	for _, v := range t.r.applied.Group.Voters {
 		if v.Replica != t.r.id {
 			tenure.Followers = append(tenure.Followers, v.Replica)

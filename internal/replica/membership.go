@@ -182,7 +182,11 @@ func (t *term) canSpare(m *api.Member, plan *api.Shard) bool {
 			}
 		}
 	}
-	return left >= max(staying, min(3, len(plan.Founders))) && healthy > left/2
+	least := plan.WantedReplicas()
+	if least == api.DefaultReplicas {
+		least = min(least, len(plan.Founders)) // The cluster may have no more nodes. One that is asked for five has them.
+	}
+	return left >= max(staying, least) && healthy > left/2
 }
 
 // successor returns the voter best fit to lead in this one's place, or nil.

@@ -9,6 +9,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -54,7 +55,16 @@ func CheckTable(t *api.CreateTable) error {
 		checkName("table", t.GetName()),
 		checkFieldList("key", t.GetKey(), 1, maxKeyFields),
 		checkShards(t.GetShards()),
+		CheckReplicas(cmp.Or(t.GetReplicas(), api.DefaultReplicas)),
 	)
+}
+
+// CheckReplicas checks a number of replicas. An even one would outlive no more losses than the one below.
+func CheckReplicas(replicas uint32) error {
+	if replicas != api.DefaultReplicas && replicas != api.MaxReplicas {
+		return invalid("replicas must be %d or %d", api.DefaultReplicas, api.MaxReplicas)
+	}
+	return nil
 }
 
 // CheckIndex checks an index's definition. It may leave the shards to the catalog.

@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/placement"
 )
 
 // The promises allow for the loss of one disk at a time. So a schedule is played in
@@ -72,7 +70,7 @@ func (w *world) beginAct() bool {
 	w.sleep(max(0, w.undoneAt-w.now))
 	switch m := w.suspect; {
 	case m.held == 0:
-	case w.absentee == nil && len(w.processes()) > placement.Replicas && w.chance(70):
+	case w.absentee == nil && len(w.processes()) > w.view.MostReplicas() && w.chance(70):
 		w.absentee = m
 	default:
 		w.note("%s is replaced", m)

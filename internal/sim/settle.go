@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/placement"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -112,9 +111,9 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 	switch {
 	case leader == nil:
 		return "has no leader"
-	case int(leader.HealthyReplicas) < min(placement.Replicas, len(w.processes())):
+	case int(leader.HealthyReplicas) < min(s.WantedReplicas(), len(w.processes())):
 		return fmt.Sprint("has only ", leader.HealthyReplicas, " healthy replicas")
-	case len(w.processes()) > placement.Replicas && // Otherwise a replica may have nowhere to go.
+	case len(w.processes()) > s.WantedReplicas() && // Otherwise a replica may have nowhere to go.
 		slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Leaving }):
 		return "does not finish its move"
 	case w.truths[s.Id].leaders[leader.Term].node != s.PreferredLeader && w.processOf(s.PreferredLeader) != nil:

@@ -58,7 +58,7 @@ type Stats struct {
 	Faults, OldDisks, LaterActs          int
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds, Rebuilds       int
-	Compared, Differences                int
+	Compared, Differences, Fives         int
 }
 
 // Add sums up two runs.
@@ -67,7 +67,7 @@ func (s *Stats) Add(t Stats) {
 		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
-		s.Compared + t.Compared, s.Differences + t.Differences,
+		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 	}
 }
 

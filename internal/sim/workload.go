@@ -84,9 +84,10 @@ func (l *workload) anyValue(x *shopIndex) string {
 
 // createTables also asks for the indexes that are ready before the first write.
 func (l *workload) createTables() {
+	l.setReplicas("", l.drawReplicas())
 	for _, x := range []*shopIndex{l.byEmail, l.open} {
 		l.history.Tables = append(l.history.Tables, history.Table{Name: x.Table, Key: []string{"id"}})
-		table := &api.CreateTable{Name: x.Table, Key: []string{"id"}, Shards: uint32(between(l.schedule, 1, 3))}
+		table := &api.CreateTable{Name: x.Table, Key: []string{"id"}, Shards: uint32(between(l.schedule, 1, 3)), Replicas: l.drawReplicas()}
 		l.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, func() { l.createIndex(x) })
 	}
 }

@@ -204,3 +204,12 @@ func sorted[T object](m map[uint32]T) []T {
 	}
 	return all
 }
+
+// MostReplicas returns the most replicas that any shard wants.
+func (v *View) MostReplicas() int {
+	most := api.DefaultReplicas
+	for _, s := range v.Shards() {
+		most = max(most, s.WantedReplicas())
+	}
+	return most
+}

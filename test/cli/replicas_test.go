@@ -93,3 +93,33 @@ func TestRoutineChecksFindAndMendADifferenceUnaided(t *testing.T) {
 	s.eventually("status --shards --check", `has differed: 1.*All is well`)
 	s.ok("get notes id=1", `genuine`)
 }
+
+func TestFiveReplicasServeWithoutTwoNodes(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 4})
+	s := newShell(t, cluster)
+	s.fails("table create users --replicas 4", `replicas must be 3 or 5`)
+	s.fails("table create users --replicas 5", `5 replicas need as many active nodes, and there are 4`)
+	s.ok("table create notes --shards 1", ``)
+	s.ok("put notes id=1 title=old", ``)
+	if _, err := cluster.Add(); err != nil {
+		t.Fatal(err)
+	}
+	s.ok("table create users --shards 1 --replicas 5", `catalog has only 3 replicas`)
+	s.ok("index create users by_email --partition email --unique --shards 1", ``)
+	s.ok("replicas set --catalog 5", `The catalog is to have 5`)
+	s.ok("replicas set notes 5", `Table notes is to have 5`)
+	s.ok("table list", `notes +id +1 +5 `)
+	s.eventually("status --json --check", `("healthy_replicas":5.*){4}`)
+	s.fails("drain n1", `4 active nodes for 5 replicas`)
+
+	cluster.Kill(0)
+	cluster.Kill(1)
+	s.ok("put users id=1 email=a@example.com", ``)
+	s.fails("put users id=2 email=a@example.com", `duplicate`)
+	s.ok("query users by_email email=a@example.com", `a@example.com`)
+	s.ok("get notes id=1", `old`)
+	s.ok("replicas set notes 3", ``) // The catalog serves too.
+	s.eventually("status --shards", `notes +n\d +n[345], ?n[345], ?n[345] +3 `)
+	s.eventually("status", `Too few healthy replicas of 3 shards`)
+}

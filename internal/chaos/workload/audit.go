@@ -28,7 +28,7 @@ func Whole(status *api.StatusReply) error {
 		return errors.New("the catalog is down")
 	}
 	for _, s := range status.Shards {
-		if members := len(s.Shard.Members); s.Leader == 0 || int(s.HealthyReplicas) != members || members < min(3, len(status.Nodes)) {
+		if members := len(s.Shard.Members); s.Leader == 0 || int(s.HealthyReplicas) != members || members < min(s.Shard.WantedReplicas(), len(status.Nodes)) {
 			return fmt.Errorf("shard %d has leader %d, and %d healthy replicas of %d; status says %q", s.Shard.Id, s.Leader, s.HealthyReplicas, members, status.Problems)
 		}
 	}

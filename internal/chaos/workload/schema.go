@@ -73,9 +73,14 @@ func describe(create *api.CreateIndex) *history.Index {
 
 // create makes the tables and the first indexes, unless another part has.
 func (w *Workload) create(ctx context.Context) error {
+	if w.Replicas != 0 {
+		if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_SetReplicas{SetReplicas: &api.SetReplicas{Replicas: w.Replicas}}}); err != nil {
+			return fmt.Errorf("set the catalog's replicas: %w", err)
+		}
+	}
 	for _, t := range []*api.CreateTable{
-		{Name: w.Accounts, Key: []string{"id"}, Shards: w.share(30)},
-		{Name: w.Orders, Key: []string{"id"}, Shards: w.share(270)},
+		{Name: w.Accounts, Key: []string{"id"}, Shards: w.share(30), Replicas: w.Replicas},
+		{Name: w.Orders, Key: []string{"id"}, Shards: w.share(270), Replicas: w.Replicas},
 	} {
 		w.recorder.Table(history.Table{Name: t.Name, Key: t.Key})
 		if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: t}}); err != nil {

@@ -46,6 +46,8 @@ type Config struct {
 	Part int
 	// Shards is the number of base shards. Indexes get theirs in Quillmart's proportions.
 	Shards int
+	// Replicas, unless 0, is how many the tables and the catalog have.
+	Replicas uint32
 	// Clients together start about Rate pieces of work a second, unless they are all stuck.
 	Clients, Rate int
 }

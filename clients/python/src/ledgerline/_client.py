@@ -117,9 +117,9 @@ class Table:
         self._client, self._session = client, session
         self._path = "tables/" + quote(name, safe="")
 
-    def create(self, key: Sequence[str], *, shards: int | None = None) -> None:
-        """Returns once the table serves. It may exist already, if it is alike."""
-        self._client._call("PUT", self._path, key=key, shards=shards)
+    def create(self, key: Sequence[str], *, shards: int | None = None, replicas: int | None = None) -> None:
+        """Returns once the table serves. It may exist already, if it is alike. Replicas is 3 or 5."""
+        self._client._call("PUT", self._path, key=key, shards=shards, replicas=replicas)
 
     def drop(self) -> None:
         self._client._call("DELETE", self._path)

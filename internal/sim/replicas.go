@@ -4,7 +4,7 @@ import "github.com/ledgerline/ledgerline/api"
 
 // drawReplicas is for a table or the catalog, before any node has been lost.
 func (w *world) drawReplicas() uint32 {
-	if len(w.machines) >= api.MaxReplicas && w.chance(50) {
+	if len(w.view.Nodes()) >= api.MaxReplicas && w.chance(50) {
 		w.stats.Fives++
 		return api.MaxReplicas
 	}

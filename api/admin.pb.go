@@ -1531,6 +1531,7 @@ type NodeStatus struct {
 	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders       uint32                 `protobuf:"varint,4,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	Traffic       *Traffic               `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Damage        *Damage                `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1601,68 @@ func (x *NodeStatus) GetTraffic() *Traffic {
 	return nil
 }
 
+func (x *NodeStatus) GetDamage() *Damage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+// Damage is what a node has found wrong with its own disk.
+type Damage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many finds it has logged since it started.
+	Found uint64 `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// How many of its replicas have yet to get back what they lost.
+	Replicas      uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Damage) Reset() {
+	*x = Damage{}
+	mi := &file_api_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Damage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Damage) ProtoMessage() {}
+
+func (x *Damage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Damage.ProtoReflect.Descriptor instead.
+func (*Damage) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Damage) GetFound() uint64 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *Damage) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 // Traffic is what clients have asked of a node's shards in the last second or so.
 type Traffic struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1613,7 +1676,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1688,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1701,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -1674,7 +1737,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1749,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1762,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -1739,7 +1802,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1814,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1827,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -1811,7 +1874,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1886,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1899,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GiveUpRequest) GetNode() string {
@@ -1855,7 +1918,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1930,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1943,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -2012,14 +2075,18 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.ledgerline.v1.ShardStatusR\x06shards\x129\n" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
-	"\x05notes\x18\x0f \x03(\tR\x05notes\"\xad\x01\n" +
+	"\x05notes\x18\x0f \x03(\tR\x05notes\"\xdc\x01\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x18\n" +
 	"\aleaders\x18\x04 \x01(\rR\aleaders\x120\n" +
-	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\x97\x01\n" +
+	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\":\n" +
+	"\x06Damage\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +
 	"\aTraffic\x12,\n" +
 	"\x05reads\x18\x01 \x03(\v2\x16.ledgerline.v1.LatencyR\x05reads\x12.\n" +
 	"\x06writes\x18\x02 \x03(\v2\x16.ledgerline.v1.LatencyR\x06writes\x12.\n" +
@@ -2065,7 +2132,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -2088,21 +2155,22 @@ var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),        // 18: ledgerline.v1.StatusRequest
 	(*StatusReply)(nil),          // 19: ledgerline.v1.StatusReply
 	(*NodeStatus)(nil),           // 20: ledgerline.v1.NodeStatus
-	(*Traffic)(nil),              // 21: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 22: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 23: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 24: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),          // 25: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 26: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),      // 27: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 28: ledgerline.v1.Index
-	(*Spread)(nil),               // 29: ledgerline.v1.Spread
-	(*Node)(nil),                 // 30: ledgerline.v1.Node
-	(*Shard)(nil),                // 31: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 32: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 34: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 35: ledgerline.v1.CheckReplicasReply
+	(*Damage)(nil),               // 21: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 22: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 23: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 24: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 25: ledgerline.v1.GiveUpRequest
+	(*GiveUpReply)(nil),          // 26: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 27: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),      // 28: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 29: ledgerline.v1.Index
+	(*Spread)(nil),               // 30: ledgerline.v1.Spread
+	(*Node)(nil),                 // 31: ledgerline.v1.Node
+	(*Shard)(nil),                // 32: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 33: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 35: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 36: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -2112,47 +2180,48 @@ var file_api_admin_proto_depIdxs = []int32{
 	6,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
 	7,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
 	4,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	26, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	27, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	6,  // 8: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	27, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	28, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
 	6,  // 10: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	28, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	29, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	29, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	30, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
 	12, // 13: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
 	0,  // 14: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
 	17, // 15: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
 	20, // 16: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	23, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	24, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	9,  // 18: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	30, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	21, // 20: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	22, // 21: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	22, // 22: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	31, // 23: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	32, // 24: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	1,  // 25: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 26: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	6,  // 27: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	10, // 28: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	33, // 29: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	18, // 30: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	24, // 31: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	13, // 32: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	15, // 33: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	34, // 34: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	8,  // 35: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	9,  // 36: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	11, // 37: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	35, // 38: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	19, // 39: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	25, // 40: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	14, // 41: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	16, // 42: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	34, // [34:43] is the sub-list for method output_type
-	25, // [25:34] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	31, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	22, // 20: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	21, // 21: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	23, // 22: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	23, // 23: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	32, // 24: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	33, // 25: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	1,  // 26: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 27: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	6,  // 28: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	10, // 29: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	34, // 30: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	18, // 31: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	25, // 32: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	13, // 33: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	15, // 34: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	35, // 35: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	8,  // 36: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	9,  // 37: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	11, // 38: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	36, // 39: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	19, // 40: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	26, // 41: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	14, // 42: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	16, // 43: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	35, // [35:44] is the sub-list for method output_type
+	26, // [26:35] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2183,7 +2252,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

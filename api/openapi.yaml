@@ -367,6 +367,8 @@ components:
         up: {type: boolean}
         replicas: *integer
         leaders: *integer
+        damage_found: *integer
+        damaged_replicas: *integer
         traffic: {$ref: "#/components/schemas/Traffic"}
     Traffic:
       type: object

@@ -65,6 +65,13 @@ groups:
           summary: A consistency check found a replica that differed from the others.
           runbook: Replicas that differ
 
+      - alert: LedgerlineDiskDamaged
+        expr: ledgerline_disk_damage_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage to its files. It repairs itself, but its disk may be failing."
+          runbook: A damaged disk
+
       - alert: LedgerlineChecksOverdue
         expr: time() - min(ledgerline_oldest_check_timestamp_seconds) > 86400 or sum(ledgerline_shards_unchecked) > 0
         for: 2d

@@ -40,6 +40,8 @@ type Config struct {
 	Answered func(bool)
 	// Traffic, if set, says how busy the node is.
 	Traffic func() *api.Traffic
+	// Damage, if set, says what the node has found wrong with its disk.
+	Damage func() *api.Damage
 	// Expelled, if set, is called once if another store has taken this one's name.
 	Expelled func()
 }
@@ -134,6 +136,9 @@ func (a *agent) beat() {
 	}
 	if !topology.SameSettings(view.Node(a.Node.Id), a.Node) {
 		beat.Moved = a.Node
+	}
+	if a.Damage != nil {
+		beat.Damage = a.Damage()
 	}
 	if a.Traffic != nil {
 		beat.Traffic = a.Traffic()

@@ -23,7 +23,7 @@ func problems(view *topology.View, status *api.StatusReply) []string {
 	if !status.CatalogUp {
 		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
 	}
-	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), nodeProblems(status), indexProblems(status))
+	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), nodeProblems(status), damageProblems(status), indexProblems(status))
 }
 
 // notes gives advice that needs no haste.

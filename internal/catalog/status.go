@@ -37,6 +37,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 		replicas := max(held[n.Id], c[n.Id].Replicas)
 		status.Nodes = append(status.Nodes, &api.NodeStatus{
 			Node: n, Up: c.up(n.Id), Replicas: uint32(replicas), Leaders: leaders[n.Id], Traffic: c[n.Id].Traffic,
+			Damage: c[n.Id].Damage,
 		})
 	}
 	for _, t := range view.Tables() {
@@ -47,7 +48,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 		}
 	}
 	status.Problems = append(problems(view, status), c.dropProblems(view)...)
-	status.Notes = notes(view)
+	status.Notes = append(notes(view), damageNotes(status)...)
 	return status
 }
 

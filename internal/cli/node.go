@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -49,7 +50,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				return err
 			}
 			cfg.Log = newLogger(logLevel, logJSON)
+			began := time.Now()
 			cfg.Fatal = func(err error) {
+				restartToRepair(cfg.Log, err, began)
 				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "folder", cfg.Dir, "error", err)
 				os.Exit(1)
 			}
@@ -61,7 +64,11 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
 			tuneRuntime(cmd.Context(), cores, cfg)
-			return node.Run(cmd.Context(), cfg)
+			err := node.Run(cmd.Context(), cfg)
+			if cmd.Context().Err() == nil {
+				restartToRepair(cfg.Log, err, began)
+			}
+			return err
 		},
 	}
 	hostname, _ := os.Hostname()
@@ -93,6 +100,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.CheckInterval, "check-interval", 0, "how often each shard's replicas compare checksums of their state (default 24h)")
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")
 	f.IntVar(&cfg.HotReads, "hot-reads", 0, "queries a second at which other shards help to answer those of an index value (default 20000)")
+	f.Var((*byteSize)(&cfg.SnapshotTableBytes), "snapshot-table-size", "for experiments: the size of the tables in which a snapshot is stored (default 32MiB)")
 	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of text")

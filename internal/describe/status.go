@@ -32,6 +32,9 @@ type Node struct {
 	Replicas uint32  `json:"replicas"`
 	Leaders  uint32  `json:"leaders"`
 	Traffic  Traffic `json:"traffic"`
+	// DamageFound counts its finds of damage to its disk since it started.
+	DamageFound     uint64 `json:"damage_found,omitzero"`
+	DamagedReplicas uint32 `json:"damaged_replicas,omitzero"`
 }
 
 // Shard names nodes by their ids.
@@ -72,7 +75,7 @@ func newNode(status *api.NodeStatus) Node {
 	return Node{
 		ID: n.GetId(), Name: n.GetName(), GRPC: n.GetAddress(), HTTP: n.GetHttpAddress(), Zone: n.GetZone(),
 		State: strings.ToLower(n.GetState().String()), Up: status.Up, Replicas: status.Replicas, Leaders: status.Leaders,
-		Traffic: newTraffic(status),
+		Traffic: newTraffic(status), DamageFound: status.Damage.GetFound(), DamagedReplicas: status.Damage.GetReplicas(),
 	}
 }
 

@@ -4,11 +4,13 @@
 //	LOCK            held while a node runs
 //	identity.json   the format and the store; once it has joined, its cluster and node id
 //	view            the node's copy of the catalog
+//	*.copy          of each of those two, from which Open and LoadView repair the other
 //	log/  data/     the Raft log and the storage engine
+//	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
 //
 // Joining writes the view, then makes the log and the data, and only then names
 // the cluster in the identity. So a crash leaves either a blank folder, of which
-// no replica has used anything, or one that must have all its parts.
+// no replica has used anything, or one that should have all its parts.
 package folder
 
 import (
@@ -28,17 +30,19 @@ import (
 )
 
 // Format is the version of everything in a folder. A node opens no other.
-const Format = 1
+const Format = 2
 
 const (
 	identityFile = "identity.json"
 	viewFile     = "view"
 	logDir       = "log"
 	dataDir      = "data"
+	damagedDir   = "data.damaged"
 	checksumSize = 8
 
-	// Remedy is the advice for any damage to a folder.
-	Remedy = "restore it, or empty it to let the node rejoin and copy its share from the others"
+	// remedy is the advice for damage that a node cannot repair.
+	remedy = "restore them from a backup, or move the directory aside and start the node on an empty one; " +
+		"keep the old one until `ledgerline status --check` passes, since it may hold the last copy of a shard"
 )
 
 // Identity says whose a folder is. Cluster and Node are 0 while it is blank.
@@ -48,13 +52,23 @@ type Identity struct {
 	Store   uint64 `json:"store,string"`
 	Cluster uint64 `json:"cluster,string"`
 	Node    uint32 `json:"node"`
+	// Checksum is that of the other fields.
+	Checksum uint64 `json:"checksum,string"`
+}
+
+func (i Identity) sum() uint64 {
+	i.Checksum = 0
+	text, _ := json.Marshal(i) // It has only numbers and strings.
+	return xxhash.Sum64(text)
 }
 
 // Folder is a directory that this process has locked.
 type Folder struct {
 	Identity
-	dir  string
-	lock *flock.Flock
+	// Damage lists what has been found wrong, and has not kept the folder from being used.
+	Damage []error
+	dir    string
+	lock   *flock.Flock
 }
 
 // Open locks a named node's folder, and makes it a blank one if it is new.
@@ -87,6 +101,9 @@ func (f *Folder) LogDir() string { return f.path(logDir) }
 // DataDir is where the storage engine lives.
 func (f *Folder) DataDir() string { return f.path(dataDir) }
 
+// DamagedDir is where a damaged storage engine is set aside.
+func (f *Folder) DamagedDir() string { return f.path(damagedDir) }
+
 // Join makes the folder a cluster's for good. Its view, log and data must exist.
 func (f *Folder) Join(cluster uint64, node uint32) error {
 	f.Cluster, f.Node = cluster, node
@@ -99,22 +116,22 @@ func (f *Folder) SaveView(whole *api.Delta) error {
 	if err != nil {
 		return err
 	}
-	return f.replace(viewFile, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)))
+	return f.replaceTwice(viewFile, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)))
 }
 
 // LoadView returns what SaveView last saved.
 func (f *Folder) LoadView() (*api.Delta, error) {
-	data, err := os.ReadFile(f.path(viewFile))
+	var whole *api.Delta
+	err := f.readEither(viewFile, func(data []byte) bool {
+		end := len(data) - checksumSize
+		whole = &api.Delta{}
+		return end >= 0 && xxhash.Sum64(data[:end]) == binary.BigEndian.Uint64(data[end:]) &&
+			whole.UnmarshalVT(data[:end]) == nil && whole.Cluster == f.Cluster
+	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("folder %s: %w", f.dir, err)
 	}
-	var whole api.Delta
-	end := len(data) - checksumSize
-	if end < 0 || xxhash.Sum64(data[:end]) != binary.BigEndian.Uint64(data[end:]) ||
-		whole.UnmarshalVT(data[:end]) != nil || whole.Cluster != f.Cluster {
-		return nil, fmt.Errorf("folder %s: its copy of the catalog is corrupt; %s", f.dir, Remedy)
-	}
-	return &whole, nil
+	return whole, nil
 }
 
 // Retire moves a replaced store into a subfolder, which it returns, and leaves
@@ -124,8 +141,8 @@ func (f *Folder) Retire() (string, error) {
 	if err := os.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
-	for _, part := range []string{logDir, dataDir, viewFile, identityFile} {
-		if err := os.Rename(f.path(part), filepath.Join(aside, part)); err != nil {
+	for _, part := range []string{logDir, dataDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile} {
+		if err := os.Rename(f.path(part), filepath.Join(aside, part)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 	}
@@ -133,34 +150,34 @@ func (f *Folder) Retire() (string, error) {
 }
 
 func (f *Folder) load(name string) error {
-	text, err := os.ReadFile(f.path(identityFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	if !f.has(identityFile) && !f.has(identityFile+copySuffix) {
 		return f.create(name)
-	} else if err != nil {
-		return err
 	}
-	err = json.Unmarshal(text, &f.Identity)
+	otherFormat := 0
+	err := f.readEither(identityFile, func(text []byte) bool {
+		f.Identity = Identity{}
+		err := json.Unmarshal(text, &f.Identity)
+		if f.Format != Format {
+			otherFormat = max(otherFormat, f.Format)
+		}
+		return err == nil && f.Format == Format && f.Checksum == f.sum()
+	})
 	switch {
-	case f.Format != Format && f.Format != 0:
-		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only format %d", f.Format, Format)
-	case err != nil || f.Format == 0 || f.Store == 0 || (f.Cluster == 0) != (f.Node == 0):
-		return fmt.Errorf("%s is corrupt; %s", identityFile, Remedy)
+	case err != nil && otherFormat != 0:
+		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only format %d", otherFormat, Format)
+	case err != nil:
+		return err
 	case f.Name != name:
 		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", f.Name, name)
-	case f.Blank():
-		return nil
-	}
-	for _, part := range []string{viewFile, logDir, dataDir} {
-		if !f.has(part) {
-			return fmt.Errorf("it has lost its %s; %s", part, Remedy)
-		}
+	case !f.Blank() && !f.has(dataDir):
+		f.Damage = append(f.Damage, fmt.Errorf("%s is missing or empty", f.DataDir()))
 	}
 	return nil
 }
 
 func (f *Folder) create(name string) error {
 	if f.has(logDir) || f.has(dataDir) {
-		return fmt.Errorf("it has data but no %s; %s", identityFile, Remedy)
+		return fmt.Errorf("it has data but neither %s nor its copy; %s", identityFile, remedy)
 	}
 	f.Identity = Identity{Format: Format, Name: name, Store: RandomID()}
 	if err := f.saveIdentity(); err != nil {
@@ -183,11 +200,12 @@ func (f *Folder) has(part string) bool {
 }
 
 func (f *Folder) saveIdentity() error {
+	f.Checksum = f.sum()
 	text, err := json.MarshalIndent(f.Identity, "", "  ")
 	if err != nil {
 		return err
 	}
-	return f.replace(identityFile, append(text, '\n'))
+	return f.replaceTwice(identityFile, append(text, '\n'))
 }
 
 // replace writes a file so that a crash leaves the old one or the new one.

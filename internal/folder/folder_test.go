@@ -3,6 +3,7 @@ package folder
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,6 +73,36 @@ func TestARetiredStoreIsKeptAside(t *testing.T) {
 	}
 }
 
+func TestAnyFlippedBitOrLostFileIsRepairedFromTheOtherCopy(t *testing.T) {
+	dir, identity := joined(t)
+	open := func() (damage []error) {
+		f, err := Open(dir, "a")
+		must(t, err)
+		defer f.Close()
+		view, err := f.LoadView()
+		must(t, err)
+		if f.Identity != identity || view.Version != 3 {
+			t.Fatalf("got %+v at version %d, want %+v", f.Identity, view.Version, identity)
+		}
+		return f.Damage
+	}
+	for _, name := range []string{"identity.json", "identity.json.copy", "view", "view.copy"} {
+		path := filepath.Join(dir, name)
+		sound, err := os.ReadFile(path)
+		must(t, err)
+		for i := range sound {
+			flipped := slices.Clone(sound)
+			flipped[i] ^= 1 << (i % 3)
+			must(t, os.WriteFile(path, flipped, 0o600))
+			open()
+		}
+		must(t, os.Remove(path))
+		if found, left := open(), open(); len(found) != 1 || len(left) != 0 {
+			t.Errorf("without %s the first start finds %v, and the next %v", name, found, left)
+		}
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	remove := func(part string) func(*testing.T, string) {
 		return func(t *testing.T, dir string) { must(t, os.RemoveAll(filepath.Join(dir, part))) }
@@ -79,20 +110,30 @@ func TestRefusals(t *testing.T) {
 	write := func(part, text string) func(*testing.T, string) {
 		return func(t *testing.T, dir string) { must(t, os.WriteFile(filepath.Join(dir, part), []byte(text), 0o600)) }
 	}
+	both := func(first, second func(*testing.T, string)) func(*testing.T, string) {
+		return func(t *testing.T, dir string) {
+			first(t, dir)
+			second(t, dir)
+		}
+	}
+	const laterFormat = `{"format": 3, "store": ["of", "another", "kind"]}`
 	for want, harm := range map[string]func(*testing.T, string){
 		"in use by another node": func(t *testing.T, dir string) {
 			f, err := Open(dir, "a")
 			must(t, err)
 			t.Cleanup(f.Close)
 		},
-		"has lost its log":          remove("log"),
-		"has lost its data":         remove("data/something"),
-		"has lost its view":         remove("view"),
-		"has data but no identity":  remove("identity.json"),
-		"identity.json is corrupt":  write("identity.json", `{"format": 1, "na`),
-		"has data format 2":         write("identity.json", `{"format": 2, "store": ["of", "another", "kind"]}`),
-		`belongs to node "b"`:       write("identity.json", `{"format": 1, "name": "b", "store": "1"}`),
-		"of the catalog is corrupt": write("view", "not what was saved"),
+		"has data but neither identity.json":  both(remove("identity.json"), remove("identity.json.copy")),
+		"both identity.json and its copy are": both(write("identity.json", `{"format": 2, "na`), remove("identity.json.copy")),
+		"both view and its copy are":          both(write("view", "not what was saved"), remove("view.copy")),
+		"has data format 3":                   both(write("identity.json", laterFormat), write("identity.json.copy", laterFormat)),
+		`belongs to node "b"`: func(t *testing.T, dir string) {
+			f, err := Open(dir, "a")
+			must(t, err)
+			defer f.Close()
+			f.Name = "b"
+			must(t, f.saveIdentity())
+		},
 	} {
 		t.Run(want, func(t *testing.T) {
 			dir, _ := joined(t)

@@ -2,7 +2,11 @@ package host
 
 import (
 	"slices"
+	"time"
 )
+
+// After a start a damaged segment is kept for this long, since another node may lack the entries that it still has.
+const keepDamagedFor = time.Minute
 
 // compact drops the log's oldest segments. An entry may go only when the state
 // that it led to is durable: save, flush the engine, move what is still needed
@@ -11,6 +15,9 @@ import (
 func (k *keeper) compact() {
 	cfg := &k.host.cfg
 	segment, excess := cfg.Logs.Excess()
+	if !excess && k.Now() > keepDamagedFor && k.host.Stats().Damaged == 0 {
+		segment, excess = cfg.Logs.DamagedSegment()
+	}
 	if !excess || k.compacting {
 		return
 	}

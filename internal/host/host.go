@@ -19,7 +19,6 @@ package host
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +28,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/lane"
 	"github.com/ledgerline/ledgerline/internal/liveness"
@@ -56,6 +56,8 @@ type Config struct {
 	Lanes  int
 	Logs   *raftlog.Store
 	Engine kv.Engine
+	// Damage lists what was found, and repaired, in opening all but the Raft log.
+	Damage []error
 	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.
 	Cold    func() bool
 	Open    shard.Opener
@@ -125,27 +127,27 @@ func New(cfg Config) *Host {
 	for range max(cfg.Lanes, 1) {
 		h.workers = append(h.workers, newWorker(h))
 	}
+	for _, err := range slices.Concat(cfg.Damage, cfg.Logs.Damage()) {
+		cfg.Log.Error("the disk is damaged; the node repairs itself", "found", err)
+		h.counters.Damage.Add(1)
+	}
 	h.recover()
 	h.keeper.lane.Post(h.keeper.start)
 	return h
 }
 
 func (h *Host) recover() {
-	used := map[uint64]bool{}
+	var logs []*raftlog.Log
 	for _, log := range h.cfg.Logs.Logs() {
 		if log.ID() == nodeLog {
 			h.keeper.recover(log)
-			continue
+		} else {
+			logs = append(logs, log)
 		}
-		meta := &wire.ReplicaMeta{}
-		wire.MustDecode(meta, log.Meta())
-		used[meta.Space], used[meta.FormerSpace] = true, true
-		h.workerOf(meta.Shard).replicas.Recover(log, meta)
 	}
-	for _, space := range h.cfg.Engine.Spaces() {
-		if !used[space] {
-			h.cfg.Engine.Drop(space)
-		}
+	replica.Recover(logs, h.cfg.View, func(shard uint32) *replica.Set { return h.workerOf(shard).replicas })
+	for _, w := range h.workers {
+		w.status.Store(&status{damaged: w.replicas.Damaged()})
 	}
 }
 
@@ -159,8 +161,8 @@ func (h *Host) Run(ctx context.Context, sockets lane.Sockets) error {
 	lanes.Wait()
 	h.offloads.Wait()
 	h.close()
-	if errors.Is(err, context.Canceled) {
-		return nil
+	if err == nil {
+		_, err = h.cfg.Logs.Sync()
 	}
 	return err
 }
@@ -226,6 +228,18 @@ func (h *Host) Started() bool {
 	return !slices.ContainsFunc(h.workers, func(w *worker) bool { return !w.status.Load().started })
 }
 
+// Damage says what the node has found wrong with its disk. It is nil if that is nothing.
+func (h *Host) Damage() *api.Damage {
+	found, replicas := h.counters.Damage.Load(), uint32(0)
+	for _, w := range h.workers {
+		replicas += w.status.Load().damaged
+	}
+	if found == 0 && replicas == 0 {
+		return nil
+	}
+	return &api.Damage{Found: found, Replicas: replicas}
+}
+
 // View returns the node's copy of the catalog.
 func (h *Host) View() *topology.View { return h.view.Load() }
 
@@ -247,6 +261,9 @@ type Stats struct {
 	Rebuilds uint64
 	// Differences counts the consistency checks in which a leader found one.
 	CheckedBytes, Differences uint64
+	// Damage counts the finds of damage to the node's disk, and Damaged the replicas that still lack something.
+	Damage  uint64
+	Damaged uint32
 	// Refused counts clients' requests, and Dropped peers' frames, that met a full lane.
 	Refused, Dropped uint64
 	// LaneDelay is how long work now waits for the busiest lane.
@@ -261,8 +278,10 @@ func (h *Host) Stats() Stats {
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.CheckedBytes.Load(), Differences: c.Differences.Load(),
+		Damage: c.Damage.Load(),
 	}
 	for _, w := range h.workers {
+		stats.Damaged += w.status.Load().damaged
 		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())
 	}
 	return stats

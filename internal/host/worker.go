@@ -27,6 +27,7 @@ type status struct {
 	canHandOver bool
 	// started stays set once the replicas have first got as far through the gate as they can.
 	started bool
+	damaged uint32
 }
 
 func newWorker(h *Host) *worker {
@@ -39,6 +40,7 @@ func newWorker(h *Host) *worker {
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,
+		LogDamaged: len(h.cfg.Logs.Damage()) > 0,
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
@@ -50,7 +52,7 @@ func newWorker(h *Host) *worker {
 	w.lane.Every(reportInterval, func() {
 		reports, replicas := w.replicas.Reports()
 		started := w.status.Load().started || !w.replicas.AtGate()
-		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver(), started})
+		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver(), started, w.replicas.Damaged()})
 	})
 	return w
 }

@@ -91,6 +91,8 @@ func (s scrape) host(h host.Stats) {
 	s.counter("snapshots_installed", "Snapshots received.", h.SnapshotsInstalled)
 	s.counter("checksum_bytes", "Bytes that consistency checks have hashed.", h.CheckedBytes)
 	s.counter("checksum_differences", "Consistency checks, led by this node, in which replicas differed.", h.Differences)
+	s.counter("disk_damage", "Finds of damage to this node's files.", h.Damage)
+	s.gauge("replicas_damaged", "Replicas that have yet to get back what they lost.", float64(h.Damaged), nil)
 	s.counter("replicas_discarded", "Replicas that gave up their state, to be rebuilt from the others.", h.Rebuilds)
 	s.counter("requests_shed", "Requests refused because a lane or the log was behind.", h.Refused)
 	s.counter("frames_dropped", "Frames from other nodes that met a full lane.", h.Dropped)

@@ -47,6 +47,8 @@ type Config struct {
 	ShedAfter      time.Duration
 	CheckInterval  time.Duration
 	IndexRateLimit int
+	// SnapshotTableBytes is the size of the tables in which a snapshot is stored.
+	SnapshotTableBytes int64
 	// HotRate is how many changes a second make an index shard spread the value that causes them.
 	HotRate int
 	// HotReads is how many queries a second get an index value relays.
@@ -71,7 +73,7 @@ func (c *Config) check() error {
 		return errors.New("--lanes must be at least 1")
 	case c.MemoryBytes < budget.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", budget.MinMemory>>20)
-	case c.LogRetainBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
+	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}
 	for _, address := range c.Peers {

@@ -39,13 +39,14 @@ func (n *node) live(ctx context.Context) (err error) {
 		return err
 	}
 	retain := cmp.Or(n.LogRetainBytes, budget.Log(n.MemoryBytes))
-	logs, err := raftlog.Open(raftlog.Config{FS: n.FS, Dir: n.folder.LogDir(), RetainBytes: retain})
+	logs, err := raftlog.Open(raftlog.Config{FS: n.FS, Dir: n.folder.LogDir(), RetainBytes: retain, MustExist: !n.folder.Blank()})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
-		FS: n.FS, Dir: n.folder.DataDir(), MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
+		FS: n.FS, Dir: n.folder.DataDir(), DamagedDir: n.folder.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
+		MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
 		return err
@@ -87,15 +88,17 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	defer end(nil)
 	requests := metrics.NewRequests()
 	var disk budget.Disk
-	h := host.New(host.Config{
+	var h *host.Host
+	h = host.New(host.Config{
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold,
-		Open: n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
+		Damage: slices.Concat(n.folder.Damage, engine.Damage()),
+		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Checks: replica.CheckOptions{Interval: n.CheckInterval},
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
 				Answered:    n.catalogAnswers.Store,
-				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes,
+				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes, Damage: h.Damage,
 			})
 		},
 	})
@@ -108,12 +111,16 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Dir: n.Dir, Certs: n.certs, Audit: n.audit}))
 	pages.Handle("GET /", console.Handler())
-	n.server.Attach(server.Backend{Host: h, Client: c, Requests: requests, Pages: pages})
+	n.server.Attach(server.Backend{Damage: h.Damage, Host: h, Client: c, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)
 
 	// The host outlives the context: it has to hand over, and to finish the last calls.
 	hosting, stopHost := context.WithCancel(context.Background())
 	var g errgroup.Group
+	g.Go(func() error {
+		n.discardDamaged(ctx, h)
+		return nil
+	})
 	g.Go(func() error {
 		disk.Watch(ctx, engine.DiskWait)
 		return nil

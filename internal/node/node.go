@@ -20,8 +20,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/audit"
 	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/folder"
-	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
-	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/server"
 	"github.com/ledgerline/ledgerline/internal/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -57,21 +55,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
-	fatal := cfg.Fatal
-	cfg.Fatal = func(err error) { fatal(advise(err)) }
 	for {
 		if err := runStore(ctx, cfg); !errors.Is(err, errReplaced) {
-			return advise(err)
+			return err
 		}
 	}
-}
-
-// advise adds what the operator can do about a corrupt disk.
-func advise(err error) error {
-	if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt) {
-		return fmt.Errorf("%w. The folder is damaged: %s", err, folder.Remedy)
-	}
-	return err
 }
 
 func runStore(ctx context.Context, cfg Config) error {

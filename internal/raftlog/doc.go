@@ -23,10 +23,17 @@
 //
 // # Damage
 //
-// A bad frame is a torn write if it is the last one, and is cut off. If another
-// frame or segment follows it, it was once durable, and Open fails. Damage to
-// the very last frame cannot be told from a torn write. It leaves the node with
-// a slightly old disk, which the host must cope with in any case.
+// A bad frame is a torn write if it is the last one, and is cut off. Damage to
+// the very last frame cannot be told from that. It leaves the node with a
+// slightly old disk, which the host must cope with in any case.
+//
+// If another frame or segment follows a bad frame, it was once durable. That is a
+// gap, as is a missing segment, and Open goes on after it. Nothing in a gap says
+// whose records it held, so the owner has each Log Summarize itself every so
+// often. A summary after the gap tells exactly which entries the log has lost,
+// and without one the log is Doubtful. The owner then calls Align, which forgets
+// the lost entries that the state machine has applied, and can Mend the others
+// from another replica's log. See replay.go and damage.go.
 //
 // # Reclaiming space
 //

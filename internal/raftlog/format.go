@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	magic            = "ledgerl\x01"
+	magic            = "ledgerl\x02"
 	headerBytes      = 28
 	frameHeaderBytes = 16
 )
@@ -48,20 +48,21 @@ func decodeHeader(b []byte) (header, bool) {
 	return header{le.Uint32(b[8:]), int(le.Uint32(b[12:])), [8]byte(b[16:24])}, true
 }
 
-// sealFrame fills in the header, for which the frame has left room.
-func sealFrame(frame []byte, salt [8]byte) {
-	copy(frame, salt[:])
+// sealFrame fills in a frame's header, for which it has left room. The checksum starts from the
+// segment's number, so a frame from the file's last use is known as stale even if the salt is lost.
+func (h header) sealFrame(frame []byte) {
+	copy(frame, h.salt[:])
 	le.PutUint32(frame[12:], uint32(len(frame)-frameHeaderBytes))
-	le.PutUint32(frame[8:], checksum(frame[12:]))
+	le.PutUint32(frame[8:], crc32.Update(h.number, castagnoli, frame[12:]))
 }
 
 // frameBytes returns the size of the intact frame that b starts with, or 0.
-func frameBytes(b []byte, salt [8]byte) int {
-	if len(b) < frameHeaderBytes || [8]byte(b) != salt {
+func (h header) frameBytes(b []byte) int {
+	if len(b) < frameHeaderBytes || [8]byte(b) != h.salt {
 		return 0
 	}
 	size := frameHeaderBytes + int(le.Uint32(b[12:]))
-	if size > len(b) || checksum(b[12:size]) != le.Uint32(b[8:]) {
+	if size > len(b) || crc32.Update(h.number, castagnoli, b[12:size]) != le.Uint32(b[8:]) {
 		return 0
 	}
 	return size
@@ -76,9 +77,27 @@ const (
 	kindHardState                 // term, vote, commit
 	kindMeta                      // data alone
 	kindReset                     // index, term; drops all entries
-	kindForget                    // index, term; drops the entries up to index
+	kindSummary                   // term, vote, commit; the data is the log's bounds, then its meta
 	kindRemove
 )
+
+// bounds are the entry before a log's first, and its last. A term of 0 is not known.
+type bounds struct{ base, baseTerm, last, lastTerm uint64 }
+
+func (s bounds) appendTo(b []byte) []byte {
+	for _, n := range [...]uint64{s.base, s.baseTerm, s.last, s.lastTerm} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func decodeBounds(b []byte) (s bounds, rest []byte) {
+	for _, field := range [...]*uint64{&s.base, &s.baseTerm, &s.last, &s.lastTerm} {
+		value, n := binary.Uvarint(b)
+		*field, b = value, b[max(n, 0):]
+	}
+	return s, b
+}
 
 // A record is one change to one log.
 type record struct {

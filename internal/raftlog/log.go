@@ -28,6 +28,8 @@ type Log struct {
 	slots          []slot // slots[i] is entry base+1+i; their positions rise
 	// cache holds the last entries, and among them all that are not durable.
 	cache []*raftpb.Entry
+
+	damage
 }
 
 // A slot says where an entry's record is. It has no pointers, so the garbage
@@ -90,7 +92,7 @@ func (l *Log) Term(index uint64) (uint64, error) {
 }
 
 // Entries returns the entries in [lo, hi), as many as fit in about maxSize
-// bytes but at least one. If it cannot read one back, the store fails too.
+// bytes but at least one. If it cannot read one back, the error wraps ErrCorrupt.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= l.base {
 		return nil, raft.ErrCompacted
@@ -120,7 +122,11 @@ func (l *Log) entry(index uint64) (*raftpb.Entry, error) {
 	if first := l.firstCached(); index >= first {
 		return l.cache[index-first], nil
 	}
-	r, err := l.store.read(l.slot(index))
+	return l.readBack(l.slot(index))
+}
+
+func (l *Log) readBack(s slot) (*raftpb.Entry, error) {
+	r, err := l.store.read(s)
 	if err != nil {
 		return nil, err
 	}
@@ -142,6 +148,7 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 		if index > l.LastIndex()+1 {
 			panic(fmt.Sprintf("raftlog: entry %d would leave a gap after %d in log %d", index, l.LastIndex(), l.id))
 		}
+		l.abandonStranded()
 		replaced := int(l.LastIndex() + 1 - index)
 		start := len(l.writer.records)
 		l.write(kindEntry, e.Data, index, e.GetTerm(), uint64(e.GetType()))
@@ -167,6 +174,16 @@ func (l *Log) Reset(index, term uint64) {
 	l.write(kindReset, nil, index, term)
 }
 
+// Summarize writes all that there is to know of the log but its entries. Whatever
+// is lost from the disk before that point, recovery can then tell what it was.
+func (l *Log) Summarize() {
+	b := bounds{base: l.base, baseTerm: l.baseTerm}
+	b.last, b.lastTerm = l.End()
+	var buffer [128]byte
+	l.write(kindSummary, append(b.appendTo(buffer[:0]), l.meta...), l.term, l.vote, l.commit)
+	l.hardStateChanged = false
+}
+
 // Remove deletes the log, which must not be used again.
 func (l *Log) Remove() {
 	l.write(kindRemove, nil)
@@ -177,6 +194,7 @@ func (l *Log) Remove() {
 
 func (l *Log) reset(index, term uint64) {
 	l.base, l.baseTerm, l.slots, l.cache = index, term, nil, nil
+	l.abandonStranded()
 }
 
 // forget drops the entries up to index, which is at least base.

@@ -110,6 +110,9 @@ func (r *rig) open() {
 		r.recoverFrom(err)
 		return
 	}
+	if damage := r.store.Damage(); len(damage) > 0 {
+		r.t.Fatalf("a crash passes for damage: %v", damage)
+	}
 	r.written = readAll(r.t, r.store)
 	if !slices.ContainsFunc(r.submitted[r.durable:], r.written.equal) {
 		r.t.Fatalf("recovered none of the %d states since the last sync", len(r.submitted)-r.durable)
@@ -283,44 +286,4 @@ func TestAgainstModel(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Whatever happens to the bytes of a segment, recovery either fails or finds
-// everything. Only the end of the last segment can go unnoticed.
-func FuzzRecovery(f *testing.F) {
-	for i := range 40 {
-		f.Add(uint8(i%4), uint8(i), uint16(i*i*11), []byte{byte(i), 0xff}, i%5 == 0)
-	}
-	f.Fuzz(func(t *testing.T, seed, file uint8, offset uint16, damage []byte, cut bool) {
-		r := newRig(t, uint64(seed))
-		for i := range 80 {
-			r.reclaim()
-			r.change(uint64(i) % logIDs)
-			r.change(uint64(i) % logIDs)
-			r.submit(uint64(i) % lanes)
-			mustSync(t, r.store)
-		}
-		segments := r.store.mu.segments
-		g := segments[int(file)%len(segments)]
-		name := r.store.folder.name(g.number, segmentSuffix)
-		b := readFile(t, r.fs, name)
-		from := int(offset) % len(b)
-		if copy(b[from:], damage); cut {
-			b = b[:from]
-		}
-		writeFile(t, r.fs, name, b)
-
-		s, err := Open(config(r.fs))
-		if err != nil {
-			wantCorrupt(t, err)
-			return
-		}
-		allowed := r.submitted[r.durable:]
-		if g == r.store.syncer.active {
-			allowed = r.submitted
-		}
-		if !slices.ContainsFunc(allowed, readAll(t, s).equal) {
-			t.Fatal("recovered a state that it should not have")
-		}
-	})
 }

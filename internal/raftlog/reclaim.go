@@ -55,14 +55,15 @@ func (l *Log) Evacuate(segment, durable uint64) {
 		// An entry's record replaces all later entries, so those move too.
 		entries, err := l.Entries(l.FirstIndex(), l.LastIndex()+1, noLimit)
 		if err != nil {
+			_ = l.store.fail(err)
 			return
 		}
 		l.Append(entries)
 	}
-	// This comes after the entries: see replayed.apply.
-	l.write(kindForget, nil, l.base, l.baseTerm)
-	l.write(kindMeta, l.meta)
-	l.hardStateChanged = true
+	if slices.ContainsFunc(l.stranded, func(s slot) bool { return !s.lost() && uint64(s.at.segment()) <= segment }) {
+		l.abandonStranded()
+	}
+	l.Summarize() // This comes after the entries: see replayed.append.
 	l.writer.onceDurable(func(needs map[*Log]uint32) { needs[l] = max(needs[l], uint32(segment)+1) })
 }
 
@@ -124,6 +125,9 @@ func (s *Store) recycle(numbers []uint32) error {
 	wanted := int(s.retainBytes/2)/s.segmentBytes + 2
 	s.mu.Lock()
 	kept := min(len(numbers), wanted-len(s.mu.spares))
+	if kept > 0 && numbers[0] <= s.mu.damagedThrough {
+		kept = 0 // The disk may be bad where those files lie.
+	}
 	s.mu.spares = append(s.mu.spares, numbers[:kept]...)
 	s.mu.Unlock()
 	for _, number := range numbers[kept:] {

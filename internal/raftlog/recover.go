@@ -9,32 +9,42 @@ import (
 )
 
 // recover rebuilds the logs from the files. Nothing else runs yet, so it takes no locks.
-func (s *Store) recover() error {
+func (s *Store) recover(mustExist bool) error {
 	first, numbers, err := s.tidy()
 	if err != nil {
 		return err
 	}
-	if first == 1 && len(numbers) == 0 {
-		s.mu.tail = at(first, headerBytes)
-		return s.roll(first, 0)
-	}
-	r := recovery{store: s, logs: map[uint64]*replayed{}}
-	for i := range max(1, len(numbers)) {
-		number := first + uint32(i)
-		if len(numbers) == 0 || numbers[i] != number {
-			return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, number)
+	if len(numbers) == 0 {
+		if first == 1 && !mustExist {
+			return s.goOnIn(first, 0)
 		}
+		// Leaving a number out lets a later start see the loss too.
+		numbers = []uint32{first + 1}
+		g, err := s.folder.begin(unnamed, numbers[0], 0)
+		if err != nil {
+			return err
+		}
+		if err := g.file.Close(); err != nil {
+			return err
+		}
+	}
+	r := recovery{store: s, logs: map[uint64]*replayed{}, number: first - 1}
+	for _, number := range numbers {
 		if err := r.replaySegment(number); err != nil {
 			return err
 		}
 	}
 	for _, l := range r.logs {
-		if !l.based {
-			return fmt.Errorf("%w: log %d has lost its beginning", ErrCorrupt, l.id)
-		}
-		s.mu.needs[&l.Log] = first
+		s.mu.needs[l.finish()] = numbers[0]
 	}
 	return r.secureTail()
+}
+
+// goOnIn begins a segment, in which the next frame will be.
+func (s *Store) goOnIn(number uint32, previousEnd int) error {
+	s.mu.tail = at(number, headerBytes)
+	s.durable.Store(uint64(s.mu.tail))
+	return s.roll(number, previousEnd)
 }
 
 // tidy finishes any drop that a crash cut short. It returns the number that the
@@ -67,9 +77,22 @@ func (s *Store) tidy() (first uint32, numbers []uint32, err error) {
 type recovery struct {
 	store *Store
 	logs  map[uint64]*replayed
-	// Of the latest segment: its bytes, and the start and end of its last intact frame.
+	// Of the latest segment: its number and bytes, and the start and end of its last intact frame.
+	number         uint32
 	bytes          []byte
 	lastFrame, end int
+	// endsInGap says that something durable has been lost after that frame.
+	endsInGap bool
+}
+
+// gap notes that records which were once durable are missing at this point. They may have been any log's.
+func (r *recovery) gap(format string, args ...any) {
+	s := r.store
+	s.damage = append(s.damage, fmt.Errorf("%w: %s: %s", ErrCorrupt, s.folder.path, fmt.Sprintf(format, args...)))
+	s.mu.damagedThrough, r.endsInGap = r.number, true
+	for _, l := range r.logs {
+		l.passGap()
+	}
 }
 
 func (r *recovery) replaySegment(number uint32) error {
@@ -78,33 +101,73 @@ func (r *recovery) replaySegment(number uint32) error {
 	if err != nil {
 		return err
 	}
+	unreadable := r.read(g)
+	var intact bool
+	g.header, intact = decodeHeader(r.bytes)
+	intact = intact && g.number == number
+	previous := r.number
+	if intact && number == previous+1 && len(s.mu.segments) > 0 && g.previousEnd != r.end && !r.endsInGap {
+		r.gap("segment %d is damaged or cut short at offset %d", previous, r.end)
+	}
 	s.mu.segments, s.syncer.active = append(s.mu.segments, g), g
-	r.bytes = slices.Grow(r.bytes[:0], g.size)[:g.size]
-	if _, err := io.ReadFull(io.NewSectionReader(g.file, 0, int64(g.size)), r.bytes); err != nil {
-		return err
+	r.number, r.lastFrame, r.end = number, headerBytes, headerBytes
+	if number != previous+1 {
+		r.gap("segment %d is missing", previous+1)
 	}
-	var ok bool
-	if g.header, ok = decodeHeader(r.bytes); !ok || g.number != number {
-		return fmt.Errorf("%w: segment %d has a bad header, or is of another version", ErrCorrupt, number)
-	}
-	if len(s.mu.segments) > 1 && g.previousEnd != r.end {
-		return damaged(at(number-1, r.end))
-	}
-	r.lastFrame, r.end = headerBytes, headerBytes
-	for {
-		size := frameBytes(r.bytes[r.end:], g.salt)
-		if size == 0 {
+	r.endsInGap = false
+	if !intact {
+		r.gap("segment %d has a bad header", number)
+		// The first frame has the salt too. No other will do, for a client's bytes could pass for it.
+		g.header = header{number: number, previousEnd: s.segmentBytes}
+		first := r.bytes[min(headerBytes, len(r.bytes)):]
+		copy(g.salt[:], first)
+		if g.frameBytes(first) == 0 {
 			return nil
 		}
-		if !r.replayRecords(r.bytes[r.end+frameHeaderBytes:r.end+size], at(number, r.end+frameHeaderBytes)) {
-			return damaged(at(number, r.end))
-		}
-		r.lastFrame, r.end = r.end, r.end+size
 	}
+	r.replayFrames(g)
+	if unreadable > r.end {
+		r.gap("segment %d cannot be read after offset %d", number, r.end)
+	}
+	return nil
 }
 
-func damaged(p position) error {
-	return fmt.Errorf("%w: segment %d is damaged at offset %d", ErrCorrupt, p.segment(), p.offset())
+// read loads a segment, with zeros for the pages that the disk cannot read. It returns where the last of those ends.
+func (r *recovery) read(g *segment) (unreadable int) {
+	r.bytes = slices.Grow(r.bytes[:0], g.size)[:g.size]
+	readAt := func(b []byte, offset int) bool {
+		_, err := io.ReadFull(io.NewSectionReader(g.file, int64(offset), int64(len(b))), b)
+		return err == nil
+	}
+	if readAt(r.bytes, 0) {
+		return 0
+	}
+	for offset := 0; offset < g.size; offset += pageBytes {
+		if page := r.bytes[offset:min(offset+pageBytes, g.size)]; !readAt(page, offset) {
+			clear(page)
+			unreadable = offset + len(page)
+		}
+	}
+	return unreadable
+}
+
+// replayFrames goes on until no salt follows. A frame is begun only once those before
+// it are durable, so bad bytes with a salt after them are damage, and not a torn write.
+func (r *recovery) replayFrames(g *segment) {
+	for offset := headerBytes; offset < len(r.bytes); {
+		size := g.frameBytes(r.bytes[offset:])
+		if size > 0 && r.replayRecords(r.bytes[offset+frameHeaderBytes:offset+size], at(g.number, offset+frameHeaderBytes)) {
+			r.lastFrame, r.end, r.endsInGap = offset, offset+size, false
+			offset += size
+			continue
+		}
+		next := bytes.Index(r.bytes[offset+1:], g.salt[:])
+		if next < 0 {
+			return
+		}
+		r.gap("segment %d is damaged at offset %d", g.number, offset)
+		offset += 1 + next
+	}
 }
 
 func (r *recovery) replayRecords(b []byte, p position) bool {
@@ -115,7 +178,7 @@ func (r *recovery) replayRecords(b []byte, p position) bool {
 		}
 		l := r.logs[rec.log]
 		if l == nil {
-			l = &replayed{Log: Log{id: rec.log, store: r.store}}
+			l = newReplayed(rec.log, r.store)
 			r.logs[rec.log] = l
 		}
 		if rec.kind == kindRemove {
@@ -129,50 +192,23 @@ func (r *recovery) replayRecords(b []byte, p position) bool {
 
 // secureTail prepares the last segment for more frames. They overwrite a torn
 // one, which held the salt only in its first bytes and so leaves no trace.
+// A damaged segment takes no more, so that every start finds the same in it.
 func (r *recovery) secureTail() error {
 	s, g := r.store, r.store.syncer.active
-	s.mu.tail = at(g.number, r.end)
-	if r.end < len(r.bytes) && bytes.Contains(r.bytes[r.end+1:], g.salt[:]) {
-		return damaged(s.mu.tail)
-	}
 	// The last frame may be in the kernel's cache alone. If its sync failed,
 	// the kernel even takes it for written, so a sync alone is not enough.
-	if _, err := g.file.WriteAt(r.bytes[r.lastFrame:r.end], int64(r.lastFrame)); err != nil {
+	if r.end > r.lastFrame {
+		if _, err := g.file.WriteAt(r.bytes[r.lastFrame:r.end], int64(r.lastFrame)); err != nil {
+			return err
+		}
+	}
+	if err := g.file.SyncData(); err != nil {
 		return err
 	}
-	s.durable.Store(uint64(s.mu.tail))
-	return g.file.SyncData()
-}
-
-// replayed is a log in recovery, whose earliest records may have been dropped.
-type replayed struct {
-	Log
-	based bool // whether base and baseTerm come from a record
-}
-
-// apply replays a record. An entry that does not fit followed entries in
-// dropped segments, so the log starts again from it. The evacuation that let
-// those segments go comes later, and ends by saying where the log starts.
-func (l *replayed) apply(r record, p position, encoded []byte) {
-	index, term := r.numbers[0], r.numbers[1]
-	switch r.kind {
-	case kindEntry:
-		if index <= l.base || index > l.LastIndex()+1 {
-			l.reset(index-1, 0)
-			l.based = false
-		}
-		l.slots = append(l.slots[:index-l.base-1], newSlot(term, p, encoded))
-	case kindHardState:
-		l.term, l.vote, l.commit = r.numbers[0], r.numbers[1], r.numbers[2]
-	case kindMeta:
-		l.meta = bytes.Clone(r.data)
-	case kindReset:
-		l.reset(index, term)
-		l.based = true
-	case kindForget:
-		if index >= l.base {
-			l.forget(index, term)
-			l.based = true
-		}
+	if s.mu.damagedThrough == g.number {
+		return s.goOnIn(g.number+1, r.end)
 	}
+	s.mu.tail = at(g.number, r.end)
+	s.durable.Store(uint64(s.mu.tail))
+	return nil
 }

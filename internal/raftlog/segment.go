@@ -35,7 +35,7 @@ type segment struct {
 
 // write makes a frame durable, and returns its buffer for reuse.
 func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) {
-	sealFrame(frame, g.salt)
+	g.sealFrame(frame)
 	// Filling the last page spares the kernel from reading its stale bytes in.
 	frame = append(frame, zeros[:-(offset+len(frame))&(pageBytes-1)]...)
 	_, err := g.file.WriteAt(frame, int64(offset))

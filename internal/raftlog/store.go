@@ -33,6 +33,8 @@ type Config struct {
 	SegmentBytes int64
 	// RetainBytes is the size at which Excess asks for the older half to go.
 	RetainBytes int64
+	// MustExist makes a folder without a log count as damage, and not as a new log.
+	MustExist bool
 }
 
 // Stats counts what a Store has done since it was opened.
@@ -47,10 +49,12 @@ type Store struct {
 	folder       folder
 	segmentBytes int
 	retainBytes  int64
+	damage       []error // what Open found
 
 	wake     bell.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
 	backlog  atomic.Int64
+	appended atomic.Uint64
 	dropping sync.Mutex
 
 	syncer struct {
@@ -68,6 +72,8 @@ type Store struct {
 		needs    map[*Log]uint32 // the oldest segment that each log needs after a crash
 		stats    Stats
 		err      error // once set, nothing more is reported durable
+		// damagedThrough is the last segment that is known to have been damaged, or 0.
+		damagedThrough uint32
 	}
 }
 
@@ -80,7 +86,7 @@ type frame struct {
 }
 
 // Open recovers the log in a folder, or creates it. All that it recovers is
-// durable when it returns.
+// durable when it returns. Damage does not make it fail: see Damage.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		folder:      folder{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
@@ -89,7 +95,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
 	s.mu.needs = map[*Log]uint32{}
-	if err := s.recover(); err != nil {
+	if err := s.recover(cfg.MustExist); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", cfg.Dir, err), s.Close())
 	}
 	return s, nil
@@ -248,15 +254,19 @@ func (s *Store) fail(err error) error {
 // read reads back a durable entry's record.
 func (s *Store) read(e slot) (record, error) {
 	s.mu.Lock()
-	g := s.mu.segments[e.at.segment()-s.mu.segments[0].number]
+	i, _ := slices.BinarySearchFunc(s.mu.segments, e.at.segment(), func(g *segment, n uint32) int { return cmp.Compare(g.number, n) })
+	g := s.mu.segments[i]
 	s.mu.Unlock()
 	b := make([]byte, e.size)
 	_, err := g.file.ReadAt(b, int64(e.at.offset()))
 	if err == nil && checksum(b) != e.checksum {
-		err = ErrCorrupt
+		err = errors.New("an entry has a bad checksum")
 	}
 	if err != nil {
-		return record{}, s.fail(fmt.Errorf("reading %s at offset %d: %w", s.folder.name(g.number, segmentSuffix), e.at.offset(), err))
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mu.damagedThrough = max(s.mu.damagedThrough, g.number)
+		return record{}, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, s.folder.name(g.number, segmentSuffix), e.at.offset(), err)
 	}
 	r, _ := decodeRecord(b)
 	return r, nil

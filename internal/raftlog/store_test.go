@@ -21,13 +21,6 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func wantCorrupt(t testing.TB, err error) {
-	t.Helper()
-	if !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("got %v, want ErrCorrupt", err)
-	}
-}
-
 func mustOpen(t testing.TB, cfg Config) *Store {
 	t.Helper()
 	s, err := Open(cfg)
@@ -77,46 +70,6 @@ func flipByte(t *testing.T, s *Store, p position) {
 	g := s.mu.segments[p.segment()-1]
 	_, err := g.file.WriteAt([]byte{^readFile(t, s.folder.fs, s.folder.name(g.number, segmentSuffix))[p.offset()]}, int64(p.offset()))
 	must(t, err)
-}
-
-func TestEveryDamagedByteBeforeTheLastFrameIsReported(t *testing.T) {
-	cfg := Config{FS: vfs.NewMem(), Dir: "log", SegmentBytes: 3000}
-	s := mustOpen(t, cfg)
-	l := fill(t, s, 6)
-	lastFrame := l.slot(6).at - frameHeaderBytes
-	for _, span := range [][2]position{{at(1, 0), at(1, s.mu.segments[1].previousEnd)}, {at(2, 0), lastFrame}} {
-		for p := span[0]; p < span[1]; p++ {
-			flipByte(t, s, p)
-			_, err := Open(cfg)
-			wantCorrupt(t, err)
-			flipByte(t, s, p)
-		}
-	}
-	flipByte(t, s, lastFrame+100)
-	if got := mustOpen(t, cfg).Logs()[0].LastIndex(); got != 5 {
-		t.Fatalf("a torn last frame leaves %d entries, want 5", got)
-	}
-}
-
-func TestMissingSegmentIsReported(t *testing.T) {
-	for _, number := range []uint32{1, 2} {
-		cfg := config(vfs.NewMem())
-		s := mustOpen(t, cfg)
-		fill(t, s, 30)
-		must(t, cfg.FS.Remove(s.folder.name(number, segmentSuffix)))
-		_, err := Open(cfg)
-		wantCorrupt(t, err)
-	}
-}
-
-func TestDamageFoundOnReadingBackFailsTheStore(t *testing.T) {
-	s := mustOpen(t, config(vfs.NewMem()))
-	l := fill(t, s, 3)
-	l.Release(3)
-	flipByte(t, s, l.slot(2).at+500)
-	_, err := l.Entries(1, 4, noLimit)
-	wantCorrupt(t, err)
-	wantCorrupt(t, s.Run(t.Context()))
 }
 
 func TestNothingIsConfirmedAfterAFailedSync(t *testing.T) {

@@ -23,12 +23,15 @@ func (w *Writer) Create(id uint64) *Log {
 	w.store.mu.Lock()
 	w.store.mu.needs[l] = w.store.mu.tail.segment()
 	w.store.mu.Unlock()
-	l.Reset(0, 0)
+	l.Summarize()
 	return l
 }
 
 // Adopt takes on a recovered log, before the first write to it.
 func (w *Writer) Adopt(l *Log) { l.writer = w }
+
+// Appended returns how many entries all of the store's Writers have submitted.
+func (w *Writer) Appended() uint64 { return w.store.appended.Load() }
 
 // Pending reports whether anything has been written since the last Submit.
 func (w *Writer) Pending() bool { return len(w.touched) > 0 }
@@ -47,12 +50,15 @@ func (w *Writer) Submit(done func()) {
 		w.done = append(w.done, done)
 	}
 	start := w.store.submit(w.records, w.done)
+	var appended uint64
 	for _, l := range w.touched {
 		l.touched = false
 		for i := len(l.slots) - 1; i >= 0 && l.slots[i].at >= unsubmitted; i-- {
 			l.slots[i].at += start - unsubmitted
+			appended++
 		}
 	}
+	w.store.appended.Add(appended)
 	clear(w.touched)
 	clear(w.done)
 	w.records, w.touched, w.done = emptied(w.records), w.touched[:0], w.done[:0]

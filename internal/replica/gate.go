@@ -296,6 +296,10 @@ func (r *replica) tryGate() {
 func (r *replica) checkFloor() {
 	if g := r.gate; g != nil && g.ajar && !r.lastEntry().before(g.floor()) {
 		r.gate = nil
+		if r.meta.Damaged {
+			r.meta.Damaged = false
+			r.log.SetMeta(wire.Encode(r.meta))
+		}
 		r.after(0, r.reviewPledges) // Not now: Raft's messages may be half stored.
 	}
 }

@@ -36,16 +36,23 @@ func (s *Set) Rebuild(shard uint32, reason string) bool {
 	} else {
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
-	meta.Space, meta.Founders, meta.Damaged = s.newSpace(), nil, true
+	meta.Space, meta.Founders = s.newSpace(), nil
+	r.markDamaged(r.knownEnd())
 	term, vote, _ := r.log.HardState()
 	r.log.SetMeta(wire.Encode(meta))
 	r.log.Reset(0, 0)
 	r.log.SetHardState(term, vote, 0)
 
-	empty := open(s, r.log, meta, false)
-	s.byShard[shard], s.replicas[slices.Index(s.replicas, r)] = empty, empty
+	s.reopen(r)
 	s.Counters.Rebuilds.Add(1)
 	return true
+}
+
+// reopen puts a new replica, behind the gate, in the place of a closed one.
+func (s *Set) reopen(closed *replica) *replica {
+	r := open(s, closed.log, closed.meta, false)
+	s.byShard[r.shard], s.replicas[slices.Index(s.replicas, closed)] = r, r
+	return r
 }
 
 func (r *replica) soleVoter() bool {

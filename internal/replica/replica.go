@@ -42,19 +42,13 @@ type replica struct {
 	requests
 	incoming *incoming
 	hashing  *hashing
+	mendAt   time.Duration
 }
 
 func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta, whole bool) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.load()
-	if r.applied.Index+1 < log.FirstIndex() || r.applied.Index > log.LastIndex() {
-		// No crash leads here, but a copy made while the node ran can. What the
-		// state holds is committed, so go on from it, as one who has forgotten.
-		r.logger.Warn("the state and the log are from different moments; catching up")
-		log.Reset(r.applied.Index, r.applied.Term)
-		term, vote, _ := log.HardState()
-		log.SetHardState(max(term, r.applied.Term), vote, r.applied.Index)
-	}
+	r.align()
 	r.pledges.held, r.pledges.ticket = map[uint64]*wire.Pledge{}, r.unique()
 	if !whole {
 		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}, promoted: map[uint64][]*wire.GroupChange{}}
@@ -145,6 +139,9 @@ func (r *replica) step(m *raftpb.Message) {
 
 func (r *replica) receive(from uint32, e *wire.Envelope) {
 	switch body := e.Body.(type) {
+	case *wire.Envelope_Mend:
+		r.receiveMend(from, body.Mend)
+		return
 	case *wire.Envelope_GateQuery:
 		r.answerGate(from, body.GateQuery)
 	case *wire.Envelope_GateAnswer:
@@ -184,6 +181,7 @@ func (r *replica) tick() {
 	r.expireRequests(now)
 	r.tickIncoming(now)
 	r.tickHashing(now)
+	r.tickMend(now)
 	if r.gate != nil {
 		r.tickGate(now)
 	}

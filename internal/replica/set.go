@@ -19,6 +19,8 @@
 //	snapshot.go    streaming a shard's state to a replica that is far behind
 //	consistency.go finding a replica whose state differs from the others'
 //	checksum.go    hashing a span of the state for that
+//	recover.go     pairing the logs and the states that a start finds
+//	damage.go      what a replica does about entries or state that its disk has lost
 //	rebuild.go     giving up a state that cannot be trusted
 //	tail.go        keeping the entries that follow a snapshot, until that replica has them
 //	membership.go  moving replicas and leadership to where the catalog wants them
@@ -57,6 +59,8 @@ type Site struct {
 	Log      *slog.Logger
 	Counters *Counters
 	Terms    *Terms
+	// LogDamaged says that records of the Raft log were found to be lost when it was opened.
+	LogDamaged bool
 	// Cold reports whether reads of the engine are apt to wait for the disk.
 	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
@@ -75,6 +79,8 @@ type Counters struct {
 	Rebuilds atomic.Uint64
 	// Differences counts the consistency checks in which a leader found one.
 	CheckedBytes, Differences atomic.Uint64
+	// Damage counts the times that a replica found something missing from its disk.
+	Damage atomic.Uint64
 }
 
 // Set is the replicas of one lane. All their writes of one turn go to the log
@@ -94,16 +100,11 @@ type Set struct {
 	oldDisk    bool
 	scratch    outgoing
 	lent       lent
+	summaries  summaries
 }
 
 // NewSet makes an empty set.
 func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
-
-// Recover opens a replica that the last run left. It starts behind the gate.
-func (s *Set) Recover(log *raftlog.Log, meta *wire.ReplicaMeta) {
-	s.Logs.Adopt(log)
-	s.add(log, meta, false)
-}
 
 // Prune removes the replicas that a view no longer lists. The view must be on
 // disk. Otherwise a restart could bring one back, empty, to answer at the gate
@@ -138,6 +139,10 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 		meta.Founders = &wire.Group{Voters: sh.Founders, Index: 1}
 		log.Reset(1, 1)
 		log.SetHardState(1, 0, 1)
+	}
+	meta.Damaged = m.Run != s.Run && s.LogDamaged // All its records may have been in a gap.
+	if meta.Damaged {
+		s.mustHaveOthers(sh.Id)
 	}
 	log.SetMeta(wire.Encode(meta))
 	s.add(log, meta, m.Run == s.Run) // One that was made for an earlier run may have lived in it, and been forgotten.
@@ -215,6 +220,7 @@ func (s *Set) Tick() {
 		r.tick()
 		s.Lane.Yield()
 	}
+	s.tickSummaries()
 }
 
 // Reports returns the replicas' reports, and how many replicas there are.
@@ -284,11 +290,13 @@ func (s *Set) Save() (evacuate func(segment uint64)) {
 	}
 }
 
-// Close releases the replicas' spaces, once the lane has stopped.
+// Close releases the replicas' spaces, once the lane has stopped. The caller may then sync their last summaries.
 func (s *Set) Close() {
 	for _, r := range s.replicas {
+		r.log.Summarize()
 		r.close()
 	}
+	s.Logs.Submit(nil)
 }
 
 func memberOf(members []*api.Member, id uint64) *api.Member {

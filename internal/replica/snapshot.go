@@ -204,14 +204,7 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 	}
 	in.writing, in.heardAt = true, r.set.Lane.Now()
 	r.set.Lane.Offload(func() {
-		for i, key := range chunk.Keys {
-			if in.filler.Add(key, chunk.Values[i]); bytes.Equal(key, appliedKey) {
-				wire.MustDecode(in.applied, bytes.Clone(chunk.Values[i]))
-			}
-		}
-		if chunk.Last {
-			in.filler.Flush()
-		}
+		in.write(chunk)
 	}, func() {
 		if in.writing = false; r.incoming != in {
 			r.discard(in)
@@ -223,6 +216,22 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 		}
 		ack(false)
 	})
+}
+
+// write holds the applied position back until all else is durable, for that is what makes a space pass for a state.
+func (in *incoming) write(chunk *wire.SnapshotChunk) {
+	for i, key := range chunk.Keys {
+		if bytes.Equal(key, appliedKey) {
+			wire.MustDecode(in.applied, bytes.Clone(chunk.Values[i]))
+		} else {
+			in.filler.Add(key, chunk.Values[i])
+		}
+	}
+	if chunk.Last {
+		in.filler.Flush()
+		in.filler.Add(appliedKey, wire.Encode(in.applied))
+		in.filler.Flush()
+	}
 }
 
 // offerSnapshot lets Raft decide whether the staged space is still of use.

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/raftlog"
 )
 
 // store writes to the log, and holds back the messages that depend on it.
@@ -74,6 +76,11 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		return tl.entries(lo, min(hi, s.log.FirstIndex()), maxSize), nil
 	}
 	entries, err := s.log.Entries(lo, hi, maxSize)
+	if errors.Is(err, raftlog.ErrCorrupt) && lo <= s.applied.Index && s.term != nil {
+		// Only a follower wants an entry that is applied, and a snapshot will do for it.
+		s.noteDamage("an entry cannot be read back; its follower gets a snapshot", "error", err)
+		return nil, raft.ErrCompacted
+	}
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		s.set.Fatal(err)
 	}

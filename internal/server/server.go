@@ -64,6 +64,8 @@ type Host interface {
 
 // Backend is the part of a node that exists only once it has a cluster.
 type Backend struct {
+	// Damage, if set, says what the node has found wrong with its disk.
+	Damage   func() *api.Damage
 	Host     Host
 	Client   *client.Client
 	Requests *metrics.Requests

@@ -368,6 +368,7 @@ type Heartbeat struct {
 	MemoryBytes   uint64       `protobuf:"varint,40,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Lanes         uint32       `protobuf:"varint,41,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	Traffic       *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Damage        *api.Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +490,13 @@ func (x *Heartbeat) GetLanes() uint32 {
 func (x *Heartbeat) GetTraffic() *api.Traffic {
 	if x != nil {
 		return x.Traffic
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetDamage() *api.Damage {
+	if x != nil {
+		return x.Damage
 	}
 	return nil
 }
@@ -822,7 +830,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\x9d\x03\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xcc\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
@@ -837,7 +845,8 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\fmemory_bytes\x18( \x01(\x04R\vmemoryBytes\x12\x14\n" +
 	"\x05lanes\x18) \x01(\rR\x05lanes\x120\n" +
 	"\atraffic\x18\n" +
-	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\xa4\x01\n" +
+	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\"\xa4\x01\n" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +
@@ -897,6 +906,7 @@ var file_internal_wire_catalog_proto_goTypes = []any{
 	(*api.Node)(nil),             // 16: ledgerline.v1.Node
 	(*Report)(nil),               // 17: ledgerline.wire.Report
 	(*api.Traffic)(nil),          // 18: ledgerline.v1.Traffic
+	(*api.Damage)(nil),           // 19: ledgerline.v1.Damage
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
@@ -914,15 +924,16 @@ var file_internal_wire_catalog_proto_depIdxs = []int32{
 	17, // 12: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
 	16, // 13: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
 	18, // 14: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
-	12, // 15: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	5,  // 16: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	6,  // 17: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	5,  // 18: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 15: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
+	12, // 16: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	5,  // 17: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	6,  // 18: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	5,  // 19: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }

@@ -93,6 +93,7 @@ type Envelope struct {
 	//	*Envelope_Reply
 	//	*Envelope_GateQuery
 	//	*Envelope_GateAnswer
+	//	*Envelope_Mend
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
 	//	*Envelope_Checksum
@@ -250,6 +251,15 @@ func (x *Envelope) GetGateAnswer() *GateAnswer {
 	return nil
 }
 
+func (x *Envelope) GetMend() *Mend {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Mend); ok {
+			return x.Mend
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetSnapshotChunk() *SnapshotChunk {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_SnapshotChunk); ok {
@@ -323,6 +333,10 @@ type Envelope_GateAnswer struct {
 	GateAnswer *GateAnswer `protobuf:"bytes,9,opt,name=gate_answer,json=gateAnswer,proto3,oneof"`
 }
 
+type Envelope_Mend struct {
+	Mend *Mend `protobuf:"bytes,50,opt,name=mend,proto3,oneof"`
+}
+
 type Envelope_SnapshotChunk struct {
 	SnapshotChunk *SnapshotChunk `protobuf:"bytes,10,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
 }
@@ -354,6 +368,8 @@ func (*Envelope_Reply) isEnvelope_Body() {}
 func (*Envelope_GateQuery) isEnvelope_Body() {}
 
 func (*Envelope_GateAnswer) isEnvelope_Body() {}
+
+func (*Envelope_Mend) isEnvelope_Body() {}
 
 func (*Envelope_SnapshotChunk) isEnvelope_Body() {}
 
@@ -1093,7 +1109,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xf4\x06\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xa1\a\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -1111,7 +1127,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"gate_query\x18\b \x01(\v2\x1a.ledgerline.wire.GateQueryH\x00R\tgateQuery\x12>\n" +
 	"\vgate_answer\x18\t \x01(\v2\x1b.ledgerline.wire.GateAnswerH\x00R\n" +
-	"gateAnswer\x12G\n" +
+	"gateAnswer\x12+\n" +
+	"\x04mend\x182 \x01(\v2\x15.ledgerline.wire.MendH\x00R\x04mend\x12G\n" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
@@ -1192,40 +1209,41 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Confirm)(nil),                  // 7: ledgerline.wire.Confirm
 	(*GateQuery)(nil),                // 8: ledgerline.wire.GateQuery
 	(*GateAnswer)(nil),               // 9: ledgerline.wire.GateAnswer
-	(*SnapshotChunk)(nil),            // 10: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),              // 11: ledgerline.wire.SnapshotAck
-	(*Checksum)(nil),                 // 12: ledgerline.wire.Checksum
-	(*Beat)(nil),                     // 13: ledgerline.wire.Beat
-	(*PledgeStep)(nil),               // 14: ledgerline.wire.PledgeStep
-	(*api.WriteRequest)(nil),         // 15: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),           // 16: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),          // 17: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil),         // 18: ledgerline.v1.QueryRequest
-	(*Read)(nil),                     // 19: ledgerline.wire.Read
-	(*Fetch)(nil),                    // 20: ledgerline.wire.Fetch
-	(*Feed)(nil),                     // 21: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 22: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 23: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 24: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 25: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 26: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 27: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 28: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 29: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 30: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 31: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 32: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 33: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 34: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 35: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 36: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),              // 37: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 38: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 39: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 40: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 41: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 42: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 43: ledgerline.wire.ChunkReply
+	(*Mend)(nil),                     // 10: ledgerline.wire.Mend
+	(*SnapshotChunk)(nil),            // 11: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),              // 12: ledgerline.wire.SnapshotAck
+	(*Checksum)(nil),                 // 13: ledgerline.wire.Checksum
+	(*Beat)(nil),                     // 14: ledgerline.wire.Beat
+	(*PledgeStep)(nil),               // 15: ledgerline.wire.PledgeStep
+	(*api.WriteRequest)(nil),         // 16: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 17: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 18: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 19: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 20: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 21: ledgerline.wire.Fetch
+	(*Feed)(nil),                     // 22: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 23: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 24: ledgerline.wire.Chunk
+	(*api.Spread)(nil),               // 25: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 26: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 27: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 28: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 29: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 30: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 31: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 32: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 33: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 34: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 35: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 36: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 37: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),              // 38: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 39: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 40: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 41: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 42: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 43: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 44: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1236,49 +1254,50 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	4,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
 	8,  // 6: ledgerline.wire.Envelope.gate_query:type_name -> ledgerline.wire.GateQuery
 	9,  // 7: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
-	10, // 8: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
-	11, // 9: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	12, // 10: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
-	13, // 11: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
-	14, // 12: ledgerline.wire.Envelope.pledge_step:type_name -> ledgerline.wire.PledgeStep
-	15, // 13: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	16, // 14: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	17, // 15: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	18, // 16: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	19, // 17: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	20, // 18: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	21, // 19: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	22, // 20: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	23, // 21: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	18, // 22: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	24, // 23: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	25, // 24: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	26, // 25: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	3,  // 26: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	27, // 27: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	28, // 28: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	29, // 29: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	30, // 30: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	18, // 31: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	31, // 32: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	32, // 33: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	33, // 34: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	34, // 35: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	35, // 36: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	36, // 37: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	21, // 38: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	37, // 39: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	38, // 40: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	39, // 41: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	40, // 42: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	41, // 43: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	42, // 44: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	43, // 45: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	10, // 8: ledgerline.wire.Envelope.mend:type_name -> ledgerline.wire.Mend
+	11, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
+	12, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
+	13, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
+	14, // 12: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
+	15, // 13: ledgerline.wire.Envelope.pledge_step:type_name -> ledgerline.wire.PledgeStep
+	16, // 14: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	17, // 15: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	18, // 16: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	19, // 17: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	20, // 18: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	21, // 19: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	22, // 20: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	23, // 21: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	24, // 22: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	19, // 23: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	25, // 24: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	26, // 25: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	27, // 26: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	3,  // 27: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	28, // 28: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	29, // 29: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	30, // 30: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	31, // 31: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	19, // 32: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	32, // 33: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	33, // 34: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	34, // 35: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	35, // 36: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	36, // 37: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	37, // 38: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	22, // 39: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	38, // 40: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	39, // 41: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	40, // 42: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	41, // 43: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	42, // 44: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	43, // 45: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	44, // 46: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1298,6 +1317,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_Reply)(nil),
 		(*Envelope_GateQuery)(nil),
 		(*Envelope_GateAnswer)(nil),
+		(*Envelope_Mend)(nil),
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
 		(*Envelope_Checksum)(nil),

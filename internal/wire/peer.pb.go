@@ -337,6 +337,7 @@ type Inspection struct {
 	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Reports       []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	Damage        *api.Damage            `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *Inspection) GetReplicas() uint32 {
 func (x *Inspection) GetReports() []*Report {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *Inspection) GetDamage() *api.Damage {
+	if x != nil {
+		return x.Damage
 	}
 	return nil
 }
@@ -468,12 +476,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\"\\\n" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\bR\baccepted\"\x92\x01\n" +
+	"\baccepted\x18\x02 \x01(\bR\baccepted\"\xc1\x01\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
-	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\";\n" +
+	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\";\n" +
 	"\tLostNodes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\xe8\x03\n" +
@@ -509,12 +518,13 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*LostNodes)(nil),           // 6: ledgerline.wire.LostNodes
 	(*api.Node)(nil),            // 7: ledgerline.v1.Node
 	(*Report)(nil),              // 8: ledgerline.wire.Report
-	(*emptypb.Empty)(nil),       // 9: google.protobuf.Empty
-	(*Join)(nil),                // 10: ledgerline.wire.Join
-	(*api.RevocationLists)(nil), // 11: ledgerline.v1.RevocationLists
-	(*api.AuditRequest)(nil),    // 12: ledgerline.v1.AuditRequest
-	(*CatalogReply)(nil),        // 13: ledgerline.wire.CatalogReply
-	(*api.AuditReply)(nil),      // 14: ledgerline.v1.AuditReply
+	(*api.Damage)(nil),          // 9: ledgerline.v1.Damage
+	(*emptypb.Empty)(nil),       // 10: google.protobuf.Empty
+	(*Join)(nil),                // 11: ledgerline.wire.Join
+	(*api.RevocationLists)(nil), // 12: ledgerline.v1.RevocationLists
+	(*api.AuditRequest)(nil),    // 13: ledgerline.v1.AuditRequest
+	(*CatalogReply)(nil),        // 14: ledgerline.wire.CatalogReply
+	(*api.AuditReply)(nil),      // 15: ledgerline.v1.AuditReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	7,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
@@ -525,25 +535,26 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	0,  // 5: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
 	0,  // 6: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
 	8,  // 7: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
-	9,  // 8: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
-	1,  // 9: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
-	10, // 10: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	11, // 11: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
-	12, // 12: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	9,  // 13: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	6,  // 14: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
-	0,  // 15: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 16: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	13, // 17: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	11, // 18: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
-	14, // 19: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
-	5,  // 20: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	9,  // 21: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 8: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
+	10, // 9: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	1,  // 10: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
+	11, // 11: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	12, // 12: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	13, // 13: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	10, // 14: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	6,  // 15: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
+	0,  // 16: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 17: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	14, // 18: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	12, // 19: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	15, // 20: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	5,  // 21: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	10, // 22: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

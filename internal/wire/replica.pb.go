@@ -71,7 +71,7 @@ func (x PledgeStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PledgeStep_Kind.Descriptor instead.
 func (PledgeStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
@@ -634,7 +634,9 @@ type ReplicaMeta struct {
 	// The replica knows that it has lost entries, votes or state, and has not caught up since.
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The space whose state it has given up. It is kept until a snapshot is installed.
-	FormerSpace   uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
+	FormerSpace uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
+	// While it is damaged: where its log ended, if it is sure of that and of its vote.
+	FormerEnd     *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,135 @@ func (x *ReplicaMeta) GetFormerSpace() uint64 {
 	return 0
 }
 
+func (x *ReplicaMeta) GetFormerEnd() *LogEnd {
+	if x != nil {
+		return x.FormerEnd
+	}
+	return nil
+}
+
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Mend asks another replica for entries that this one's disk has lost, or with `entries` answers.
+type Mend struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Only a log that has this entry holds the same ones before it.
+	Anchor        *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mend) Reset() {
+	*x = Mend{}
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mend) ProtoMessage() {}
+
+func (x *Mend) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mend.ProtoReflect.Descriptor instead.
+func (*Mend) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Mend) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Mend) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Mend) GetAnchor() *LogEnd {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+func (x *Mend) GetEntries() []*RaftEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
 type NodeMeta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -728,7 +859,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +871,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +884,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeMeta) GetGeneration() uint64 {
@@ -778,7 +909,7 @@ type GateQuery struct {
 
 func (x *GateQuery) Reset() {
 	*x = GateQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +921,7 @@ func (x *GateQuery) String() string {
 func (*GateQuery) ProtoMessage() {}
 
 func (x *GateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +934,7 @@ func (x *GateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateQuery.ProtoReflect.Descriptor instead.
 func (*GateQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GateQuery) GetTo() uint64 {
@@ -854,7 +985,7 @@ type GateAnswer struct {
 
 func (x *GateAnswer) Reset() {
 	*x = GateAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +997,7 @@ func (x *GateAnswer) String() string {
 func (*GateAnswer) ProtoMessage() {}
 
 func (x *GateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1010,7 @@ func (x *GateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateAnswer.ProtoReflect.Descriptor instead.
 func (*GateAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GateAnswer) GetFrom() uint64 {
@@ -957,7 +1088,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1100,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1113,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pledge) GetAbsent() uint64 {
@@ -1014,7 +1145,7 @@ type PledgeStep struct {
 
 func (x *PledgeStep) Reset() {
 	*x = PledgeStep{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1157,7 @@ func (x *PledgeStep) String() string {
 func (*PledgeStep) ProtoMessage() {}
 
 func (x *PledgeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1170,7 @@ func (x *PledgeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PledgeStep.ProtoReflect.Descriptor instead.
 func (*PledgeStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PledgeStep) GetKind() PledgeStep_Kind {
@@ -1093,7 +1224,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1236,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1249,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunk) GetFrom() uint64 {
@@ -1188,7 +1319,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1331,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1344,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1263,7 +1394,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1406,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1419,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Beat) GetRun() uint64 {
@@ -1402,7 +1533,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xfc\x01\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xb4\x02\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1410,7 +1541,17 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x12!\n" +
-	"\fformer_space\x18\f \x01(\x04R\vformerSpace\"*\n" +
+	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
+	"\n" +
+	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"2\n" +
+	"\x06LogEnd\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
+	"\x04Mend\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
+	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"*\n" +
 	"\bNodeMeta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
@@ -1487,7 +1628,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(PledgeStep_Kind)(0),    // 0: ledgerline.wire.PledgeStep.Kind
 	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
@@ -1498,39 +1639,44 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*GroupChange)(nil),     // 6: ledgerline.wire.GroupChange
 	(*Applied)(nil),         // 7: ledgerline.wire.Applied
 	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
-	(*NodeMeta)(nil),        // 9: ledgerline.wire.NodeMeta
-	(*GateQuery)(nil),       // 10: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),      // 11: ledgerline.wire.GateAnswer
-	(*Pledge)(nil),          // 12: ledgerline.wire.Pledge
-	(*PledgeStep)(nil),      // 13: ledgerline.wire.PledgeStep
-	(*SnapshotChunk)(nil),   // 14: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),     // 15: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),            // 16: ledgerline.wire.Beat
-	(*api.Member)(nil),      // 17: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 18: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 19: ledgerline.v1.Shard.Kind
+	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
+	(*Mend)(nil),            // 10: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 11: ledgerline.wire.NodeMeta
+	(*GateQuery)(nil),       // 12: ledgerline.wire.GateQuery
+	(*GateAnswer)(nil),      // 13: ledgerline.wire.GateAnswer
+	(*Pledge)(nil),          // 14: ledgerline.wire.Pledge
+	(*PledgeStep)(nil),      // 15: ledgerline.wire.PledgeStep
+	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),     // 17: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),            // 18: ledgerline.wire.Beat
+	(*api.Member)(nil),      // 19: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 20: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 21: ledgerline.v1.Shard.Kind
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	17, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	17, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	17, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	17, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	19, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	19, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	19, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	19, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	5,  // 5: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	18, // 6: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	19, // 7: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	20, // 6: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	21, // 7: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	5,  // 8: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	5,  // 9: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 10: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	12, // 11: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
-	11, // 12: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
-	0,  // 13: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
-	12, // 14: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 9: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	9,  // 10: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	2,  // 11: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	5,  // 12: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 13: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	14, // 14: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
+	13, // 15: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
+	0,  // 16: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
+	14, // 17: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1544,7 +1690,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,9 +1,16 @@
 package durability
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // damage rewrites the files of a node that match a pattern.
@@ -27,29 +34,87 @@ func rot(content []byte) []byte {
 	return content
 }
 
-func TestACorruptDiskStopsItsNodeAndMisleadsNobody(t *testing.T) {
-	for name, pattern := range map[string]string{"log": "log/*.log", "tables": "data/*.sst"} {
+func halve(content []byte) []byte { return content[:len(content)/2] }
+
+// flipIn returns the change that flips a bit in the first place where a text is.
+func flipIn(text string) func([]byte) []byte {
+	return func(content []byte) []byte {
+		if at := bytes.Index(content, []byte(text)); at >= 0 {
+			content[at] ^= 1
+		}
+		return content
+	}
+}
+
+// reportsDamage is met once a node has found damage, and all is well again.
+func reportsDamage(name string) func(*api.StatusReply) error {
+	return func(status *api.StatusReply) error {
+		if !slices.ContainsFunc(status.Notes, func(note string) bool { return strings.Contains(note, name) }) {
+			return fmt.Errorf("no damage to %s is noted: %q", name, status.Notes)
+		}
+		return healthy(status)
+	}
+}
+
+func TestANodeRepairsDamageToAnyFile(t *testing.T) {
+	remove := func(l *lab, part string) { must(l.t, os.RemoveAll(filepath.Join(l.Nodes()[a].Dir, part))) }
+	for name, harm := range map[string]func(*lab){
+		"log":     func(l *lab) { l.damage(a, "log/*.log", rot) },
+		"no log":  func(l *lab) { remove(l, "log") },
+		"tables":  func(l *lab) { l.damage(a, "data/*.sst", rot) }, // This is found only by a read.
+		"no data": func(l *lab) { remove(l, "data") },
+		"the rest": func(l *lab) {
+			l.damage(a, "identity.json", flipIn("n1"))
+			l.damage(a, "view", halve)
+			l.damage(a, "data/MANIFEST-*", flipIn("leveldb"))
+			l.damage(a, "data/OPTIONS-*", flipIn("leveldb"))
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
-			l := newLab(t, 3, 1000)
-			l.load(writePause)
-			l.write(100)
+			l := newLab(t, 3, 1000, smallLog...)
+			l.load(5 * writePause)
+			l.write(400)
 			l.Terminate(a)
-			l.damage(a, pattern, rot)
-			_ = l.Restart(a) // It may stop before it listens, or only when it reads the damage.
+			harm(l)
+			l.restart(a)
+			l.awaitStatus(func(status *api.StatusReply) error {
+				l.verify()
+				return reportsDamage("n1")(status)
+			})
+			l.recovers(b)
 			eventually(t, func() error {
-				if l.verify(); l.Running(a) {
-					return os.ErrDeadlineExceeded
+				if _, err := os.Stat(filepath.Join(l.Nodes()[a].Dir, "data.damaged")); err == nil {
+					return errors.New("the damaged files are still kept")
 				}
 				return nil
 			})
-			l.awaitExit(a, "corrupt")
-			l.awaitExit(a, "empty it to let the node rejoin")
-
-			l.wipe(a)
-			l.restart(a)
-			l.recovers(b)
 		})
 	}
+}
+
+// The writes are only on two nodes, and only in their logs. Each of the two loses another of them.
+func TestTwoDamagedNodesMendEachOther(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	l.Kill(c)
+	before := len(l.acknowledged())
+	l.write(100)
+	ids := l.acknowledged()[before:]
+	old := t.TempDir()
+	for _, node := range []int{a, b} {
+		must(t, os.CopyFS(filepath.Join(old, fmt.Sprint(node)), os.DirFS(filepath.Join(l.Nodes()[node].Dir, "data"))))
+	}
+	for i, node := range []int{a, b} {
+		l.Terminate(node) // That flushes the engine, which the older copy undoes.
+		data := filepath.Join(l.Nodes()[node].Dir, "data")
+		must(t, os.RemoveAll(data))
+		must(t, os.Rename(filepath.Join(old, fmt.Sprint(node)), data))
+		l.damage(node, "log/*.log", flipIn(l.account(ids[20+50*i]).Email))
+	}
+	l.restart(a, b, c)
+	l.awaitStatus(reportsDamage("n1"))
+	l.awaitStatus(reportsDamage("n2"))
+	l.recovers(c)
 }
 
 // A log that has lost its end looks torn, and the data is ahead of it.

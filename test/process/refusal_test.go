@@ -43,7 +43,8 @@ func TestANodeSaysWhyItCannotStart(t *testing.T) {
 	foreign.Stop()
 	run(t, with(n, "--name", "n1", "--dir", foreign.Nodes()[0].Dir)...).refuses(t, "is from another cluster")
 
-	for pattern, message := range map[string]string{"log/*": "corrupt", "data/MANIFEST*": "data"} {
+	// What has no second copy, here or on another node, cannot be repaired.
+	for pattern, message := range map[string]string{"identity.json*": "keep the old one", "view*": "keep the old one"} {
 		dir := copyOf(t, n.Dir)
 		files, _ := filepath.Glob(filepath.Join(dir, pattern))
 		for _, file := range files {
@@ -51,10 +52,12 @@ func TestANodeSaysWhyItCannotStart(t *testing.T) {
 		}
 		run(t, with(n, "--dir", dir)...).refuses(t, message)
 	}
+	only := foreign.Nodes()[0]
 	for _, part := range []string{"log", "data"} {
-		dir := copyOf(t, n.Dir)
+		dir := copyOf(t, only.Dir)
+		must(t, os.RemoveAll(filepath.Join(dir, "log")))
 		must(t, os.RemoveAll(filepath.Join(dir, part)))
-		run(t, with(n, "--dir", dir)...).refuses(t, "has lost its "+part)
+		run(t, with(only, "--dir", dir)...).refuses(t, "the only replica of shard")
 	}
 
 	must(t, cluster.Restart(2))

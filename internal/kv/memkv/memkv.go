@@ -20,12 +20,19 @@ import (
 
 // Engine is a kv.Engine in memory.
 type Engine struct {
+	// TableKeys, unless 0, makes a filler's keys durable in steps of so many, as a real one's tables are.
+	TableKeys int
+
 	mu        sync.Mutex
 	committed spaces
 	flushed   spaces
 	unflushed []commit // what turns flushed into committed
 	open      map[uint64]bool
+	// past holds the last few states that were durable, oldest first.
+	past []spaces
 }
+
+const maxPast = 16
 
 var _ kv.Engine = (*Engine)(nil)
 
@@ -61,6 +68,7 @@ func (e *Engine) Crash(rng *rand.Rand) *Engine {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	after := New()
+	after.TableKeys = e.TableKeys
 	for id := range e.flushed {
 		after.committed[id] = e.flushed.clone(id)
 	}
@@ -71,8 +79,27 @@ func (e *Engine) Crash(rng *rand.Rand) *Engine {
 		}
 		after.committed.put(c.space, t)
 	}
-	after.Flush()
+	after.flushed, after.past = maps.Clone(after.committed), slices.Clone(e.past)
 	return after
+}
+
+// GoBack sets an engine that is not in use back to a state that was once durable, as damage to
+// a real one's list of tables can. That may be in the middle of filling a space.
+func (e *Engine) GoBack(rng *rand.Rand) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.flushed = spaces{}
+	if kept := rng.IntN(len(e.past) + 1); kept > 0 {
+		e.flushed, e.past = maps.Clone(e.past[kept-1]), e.past[:kept]
+	}
+	e.committed, e.unflushed = spaces{}, nil
+	for id := range e.flushed {
+		e.committed[id] = e.flushed.clone(id)
+	}
+}
+
+func (e *Engine) notePast() {
+	e.past = append(e.past[max(0, len(e.past)+1-maxPast):], maps.Clone(e.flushed))
 }
 
 // Space opens a space.
@@ -94,28 +121,41 @@ func (e *Engine) Spaces() []uint64 {
 }
 
 // Fill begins to fill an empty space.
-func (e *Engine) Fill(id uint64) kv.Filler { return &filler{e, id, spaces{}.clone(id)} }
+func (e *Engine) Fill(id uint64) kv.Filler {
+	return &filler{engine: e, id: id, tree: spaces{}.clone(id)}
+}
 
 type filler struct {
 	engine *Engine
 	id     uint64
 	tree   tree
+	last   []byte // since the last Flush
 }
 
 func (f *filler) Add(key, value []byte) {
-	if last, ok := f.tree.Max(); ok && bytes.Compare(key, last.key) <= 0 {
+	if f.last != nil && bytes.Compare(key, f.last) <= 0 {
 		panic("memkv: a filler's keys do not rise")
 	}
-	f.tree.ReplaceOrInsert(item{bytes.Clone(key), bytes.Clone(value)})
+	f.last = bytes.Clone(key)
+	f.tree.ReplaceOrInsert(item{f.last, bytes.Clone(value)})
+	if step := f.engine.TableKeys; step > 0 && f.tree.Len()%step == 0 {
+		f.publish()
+	}
 }
 
 // Flush makes no other space durable.
 func (f *filler) Flush() {
+	f.last = nil
+	f.publish()
+}
+
+func (f *filler) publish() {
 	e := f.engine
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.committed.put(f.id, tree{f.tree.Clone()})
 	e.flushed.put(f.id, tree{f.tree.Clone()})
+	e.notePast()
 }
 
 func (f *filler) Close() {}
@@ -133,6 +173,7 @@ func (e *Engine) Flush() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.flushed, e.unflushed = maps.Clone(e.committed), nil
+	e.notePast()
 }
 
 // Close flushes.

@@ -3,6 +3,8 @@
 //
 // Pebble flushes whole memtables, oldest first, and a batch lies in one
 // memtable. So a crash keeps a prefix of all commits, whatever their spaces.
+//
+// Damage to the files costs at most the spaces that it touches: see repair.go and manifest.go.
 package pebblekv
 
 import (
@@ -29,12 +31,16 @@ var ErrCorrupt = errors.New("corrupt")
 type Config struct {
 	FS  vfs.FS
 	Dir string
+	// DamagedDir is where the files of a damaged engine are set aside. It is beside Dir, and the owner deletes it.
+	DamagedDir string
 	// MemoryBytes covers the block cache and the memtables. They fill with use.
 	// Without cgo they are on the Go heap.
 	MemoryBytes int64
-	Log         *slog.Logger
+	// FillTableBytes, unless 0, is the size of a filler's tables.
+	FillTableBytes int64
+	Log            *slog.Logger
 	// Fatal is told when the disk fails, is full or is corrupt. It may be called
-	// from any goroutine, and must not return.
+	// from any goroutine, and must not return. After ErrCorrupt, the next Open salvages what is sound.
 	Fatal func(error)
 }
 
@@ -47,14 +53,12 @@ type Engine struct {
 	serving atomic.Bool
 	stalls  atomic.Uint64
 	waited  atomic.Int64
+	damage  []error
 }
 
 var _ kv.Engine = (*Engine)(nil)
 
-// Open opens the engine in a folder, or creates it.
-func Open(cfg Config) (*Engine, error) { return open(cfg, func(*pebble.Options) {}) }
-
-// open lets benchmarks try other settings.
+// open takes the files as they are, and lets benchmarks try other settings.
 func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
 	e := &Engine{cfg: cfg}
@@ -77,7 +81,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 
 func (e *Engine) explain(err error) error {
 	switch {
-	case pebble.IsCorruptionError(err):
+	case isDamage(err):
 		return fmt.Errorf("the data in %s is %w: %w", e.cfg.Dir, ErrCorrupt, err)
 	case errors.Is(err, syscall.ENOSPC):
 		return fmt.Errorf("the disk that holds %s is full: %w", e.cfg.Dir, err)
@@ -91,6 +95,9 @@ func (e *Engine) must(err error) {
 		return
 	}
 	err = e.explain(err)
+	if errors.Is(err, ErrCorrupt) {
+		err = errors.Join(err, writeFile(e.cfg.FS, e.cfg.FS.PathJoin(e.cfg.Dir, damagedFile), []byte(err.Error())))
+	}
 	if e.cfg.Fatal != nil {
 		e.cfg.Fatal(err)
 	}

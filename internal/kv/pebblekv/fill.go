@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,8 +18,8 @@ import (
 
 const (
 	// fillDir holds the tables that are being written. Open empties it.
-	fillDir        = "filling"
-	fillTableBytes = 32 << 20
+	fillDir               = "filling"
+	defaultFillTableBytes = 32 << 20
 )
 
 type filler struct {
@@ -44,7 +45,7 @@ func (f *filler) Add(key, value []byte) {
 	}
 	f.key = storedKey(f.key[:0], f.id, key)
 	e.must(f.table.Set(f.key, value))
-	if f.table.Raw().EstimatedSize() >= fillTableBytes {
+	if f.table.Raw().EstimatedSize() >= uint64(cmp.Or(e.cfg.FillTableBytes, defaultFillTableBytes)) {
 		f.Flush()
 	}
 }

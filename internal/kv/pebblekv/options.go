@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	formatVersion      = pebble.FormatValueSeparation
 	defaultMemoryBytes = 256 << 20
 	minMemoryBytes     = 8 << 20
 	// Every few flushes end in a rewrite of the levels below, so larger memtables save most
@@ -28,8 +29,8 @@ func (e *Engine) options() *pebble.Options {
 	memory := max(cmp.Or(e.cfg.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	memtable := min(memory/8, maxMemtableBytes)
 	o := &pebble.Options{
-		FS:                 pacedFS{e.cfg.FS, e},
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:                 pacedFS{mirroredFS{e.cfg.FS}, e},
+		FormatMajorVersion: formatVersion,
 		DisableWAL:         true,
 		// Pebble takes its memtables out of the cache's budget.
 		CacheSize:                   memory,

@@ -1,0 +1,23 @@
+package catalog
+
+import "github.com/ledgerline/ledgerline/api"
+
+func damageProblems(status *api.StatusReply) []string {
+	names := nodesWith(status, func(d *api.Damage) bool { return d.GetReplicas() > 0 })
+	return note(nil, "Replicas on %s have lost entries or state, and are getting them from the others. Delete nothing there meanwhile.", "node", names)
+}
+
+// damageNotes tell of damage that needs no more repair. The disk may still be failing.
+func damageNotes(status *api.StatusReply) []string {
+	names := nodesWith(status, func(d *api.Damage) bool { return d.GetFound() > 0 && d.GetReplicas() == 0 })
+	return note(nil, "Damaged files were found and repaired on %s. The log there says which; have the disk checked.", "node", names)
+}
+
+func nodesWith(status *api.StatusReply, chosen func(*api.Damage) bool) (names []string) {
+	for _, n := range status.Nodes {
+		if n.Up && chosen(n.Damage) {
+			names = append(names, n.Node.Name)
+		}
+	}
+	return names
+}

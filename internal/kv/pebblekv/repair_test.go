@@ -1,0 +1,138 @@
+package pebblekv
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+)
+
+const spaceKeys = 3000
+
+var spaceIDs = []uint64{5 << 58, 9<<58 + 12345, 9<<58 + 12347, 20 << 58, 31 << 58}
+
+// written makes an engine with a table that holds all spaces but the last, which is filled.
+func written(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "data")
+	e, err := Open(Config{Dir: dir})
+	must(t, err)
+	rng := rand.New(rand.NewPCG(1, 1))
+	for i, id := range spaceIDs {
+		space, filler := e.Space(id), e.Fill(id)
+		set := space.Set
+		if i == len(spaceIDs)-1 {
+			e.Flush()
+			set = filler.Add
+		}
+		for key := range spaceKeys {
+			set(fmt.Appendf(nil, "%06d", key), fmt.Append(nil, rng.Uint64()))
+		}
+		space.Commit()
+		filler.Flush()
+	}
+	must(t, e.Close())
+	return dir
+}
+
+// survivors starts an engine as a node would, again after each damage that it meets, and returns the spaces that are left.
+func survivors(t *testing.T, dir string) (spaces []uint64, damage []error) {
+	for range 2 {
+		failed, done := make(chan error, 16), make(chan struct{})
+		// The engine of a process that has died holds no lock, so each start gets a copy.
+		next := filepath.Join(t.TempDir(), "data")
+		must(t, os.CopyFS(next, os.DirFS(dir)))
+		dir = next
+		e, err := Open(Config{Dir: dir, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) {
+			failed <- err
+			runtime.Goexit()
+		}})
+		must(t, err)
+		go func() {
+			spaces = e.Spaces()
+			for _, id := range spaces {
+				keys := 0
+				e.Space(id).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })
+				if keys != spaceKeys {
+					t.Errorf("space %x has %d of its keys", id, keys)
+				}
+			}
+			close(done)
+		}()
+		select {
+		case <-done:
+			must(t, e.Close())
+			return spaces, e.Damage()
+		case err := <-failed:
+			if !errors.Is(err, ErrCorrupt) {
+				t.Fatal(err)
+			}
+		}
+	}
+	t.Fatal("the damage is still there after a repair")
+	return nil, nil
+}
+
+var harms = map[string]func(path string, content []byte) error{
+	"flipped": func(path string, content []byte) error {
+		if len(content) > 0 {
+			content[len(content)*3/8] ^= 4
+		}
+		return os.WriteFile(path, content, 0o600)
+	},
+	"truncated": func(path string, content []byte) error { return os.Truncate(path, int64(len(content)/2)) },
+	"missing":   func(path string, _ []byte) error { return os.Remove(path) },
+}
+
+func harmFirst(t *testing.T, dir, pattern, how string) {
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	must(t, err)
+	content, err := os.ReadFile(paths[0])
+	must(t, err)
+	must(t, harms[how](paths[0], content))
+}
+
+func TestDamageToAnySmallFileCostsNothing(t *testing.T) {
+	for _, pattern := range []string{"MANIFEST-*", "copy-of-MANIFEST-*", "OPTIONS-*", "marker.manifest.*", "marker.format-version.*"} {
+		for how := range harms {
+			t.Run(pattern+" "+how, func(t *testing.T) {
+				dir := written(t)
+				harmFirst(t, dir, pattern, how)
+				if spaces, _ := survivors(t, dir); !slices.Equal(spaces, spaceIDs) {
+					t.Errorf("only %x are left", spaces)
+				}
+			})
+		}
+	}
+}
+
+func TestDamageToATableCostsOnlyTheSpacesThatItTouches(t *testing.T) {
+	for how, want := range map[string][]uint64{
+		"flipped": slices.Delete(slices.Clone(spaceIDs), 1, 2), "truncated": spaceIDs[4:], "missing": spaceIDs[4:],
+	} {
+		t.Run(how, func(t *testing.T) {
+			dir := written(t)
+			harmFirst(t, dir, "*.sst", how)
+			if spaces, damage := survivors(t, dir); !slices.Equal(spaces, want) || len(damage) == 0 {
+				t.Errorf("%x are left, want %x; damage: %v", spaces, want, damage)
+			}
+		})
+	}
+}
+
+func TestAnEngineThatCannotBeReadIsSetAsideAndNotDeleted(t *testing.T) {
+	dir := written(t)
+	harmFirst(t, dir, "MANIFEST-*", "missing")
+	harmFirst(t, dir, "copy-of-MANIFEST-*", "missing")
+	e, err := Open(Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	kept, _ := filepath.Glob(dir + ".damaged/first/*.sst")
+	if len(e.Spaces()) != 0 || len(e.Damage()) == 0 || len(kept) != 2 {
+		t.Errorf("spaces: %x, damage: %v, kept: %v", e.Spaces(), e.Damage(), kept)
+	}
+	must(t, e.Close())
+}

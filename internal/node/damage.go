@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/raftlog"
+)
+
+// Repairable reports whether an error that stopped a node is damage that its next start will repair.
+func Repairable(err error) bool {
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt)
+}
+
+// discardDamaged deletes the engine's files that were set aside, once no replica lacks anything that they may hold.
+func (n *node) discardDamaged(ctx context.Context, h *host.Host) {
+	dir := n.folder.DamagedDir()
+	if _, err := os.Stat(dir); err != nil {
+		return
+	}
+	for h.Stats().Damaged > 0 {
+		if !sleep(ctx, time.Second) {
+			return
+		}
+	}
+	if err := os.RemoveAll(dir); err != nil {
+		n.Log.Warn("cannot delete the damaged files", "error", err)
+		return
+	}
+	n.Log.Info("every replica is whole again, and the damaged files are deleted", "dir", dir)
+}

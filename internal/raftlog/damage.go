@@ -1,0 +1,164 @@
+package raftlog
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxBehind is how far a state may be behind its log's start for the entries between to be worth asking for.
+const maxBehind = 1 << 14
+
+// damage is what a Log has been left with by gaps.
+type damage struct {
+	doubtful bool
+	// stranded follow the log's slots, and begin with a lost entry. Raft does not see them. They wait
+	// for the lost ones among them to be fetched, until the log is appended to or its segments must go.
+	stranded []slot
+	fetched  map[uint64]*raftpb.Entry
+}
+
+// A lost entry has no record, and its term is 0 unless a summary named it.
+func (s slot) lost() bool { return s.size == 0 }
+
+// Damage lists the gaps that Open found. It is empty if all that was once durable is there, as far as
+// the files can tell: a log that has lost only its end looks like one that was never any longer.
+// Every start finds a gap again until its segment is dropped.
+func (s *Store) Damage() []error { return s.damage }
+
+// DamagedSegment returns the last segment that is known to be damaged, to be treated like one that Excess named.
+func (s *Store) DamagedSegment() (segment uint64, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	damaged, segments := s.mu.damagedThrough, s.mu.segments
+	return uint64(damaged), len(segments) > 0 && segments[0].number <= damaged && damaged < segments[len(segments)-1].number
+}
+
+// Doubtful reports whether the log's last changes may have been in a gap: its vote, its meta or its last entries.
+func (l *Log) Doubtful() bool { return l.doubtful }
+
+// End returns the log's last entry, counting those that are lost or stranded. The term is 0 if it is not known.
+func (l *Log) End() (index, term uint64) {
+	index = l.LastIndex() + uint64(len(l.stranded))
+	return index, l.anySlot(index).term
+}
+
+// Align makes a recovered log go on from the last entry that its state machine has applied. It reports
+// whether the log has lost nothing but entries that are applied, and those that Hole names. That ends
+// any doubt, so the owner must note a loss in the meta before its next Submit.
+func (l *Log) Align(index, term uint64) (whole bool) {
+	known := l.anySlot(index).term
+	undamaged := !l.doubtful && l.stranded == nil && (l.baseTerm != 0 || l.base == 0)
+	if undamaged && index >= l.base && index <= l.LastIndex() && known == term {
+		return true
+	}
+	l.slots, l.stranded = append(l.slots, l.stranded...), nil
+	whole = index <= l.LastIndex() && (known == term || known == 0) && index+maxBehind >= l.base
+	if whole {
+		l.startAfter(index, term)
+		l.strand()
+	} else {
+		l.Reset(index, term)
+		l.commit = index
+	}
+	l.commit = min(l.commit, l.LastIndex())
+	if l.term < term {
+		l.term, l.vote, whole = term, 0, false
+	}
+	whole, l.doubtful = whole && !l.doubtful, false
+	l.Summarize()
+	return whole
+}
+
+// strand cuts the log at its first lost entry.
+func (l *Log) strand() {
+	if i := slices.IndexFunc(l.slots, slot.lost); i >= 0 {
+		l.slots, l.stranded = l.slots[:i:i], l.slots[i:]
+	}
+}
+
+func (l *Log) abandonStranded() { l.stranded, l.fetched = nil, nil }
+
+// anySlot returns an entry's slot, stranded or not. Of the base it has only the term, and beyond the log nothing.
+func (l *Log) anySlot(index uint64) slot {
+	switch last := l.LastIndex(); {
+	case index == l.base:
+		return slot{term: l.baseTerm}
+	case index < l.base || index > last+uint64(len(l.stranded)):
+		return slot{}
+	case index > last:
+		return l.stranded[index-last-1]
+	}
+	return l.slot(index)
+}
+
+// A Hole is a run of lost entries, from First to Last. By Raft's log matching, any log
+// that holds the Anchor, a later entry of a known term, holds the same entries there.
+type Hole struct{ First, Last, Anchor, AnchorTerm uint64 }
+
+// Hole returns the first run of lost entries that has yet to be fetched.
+func (l *Log) Hole() (h Hole, ok bool) {
+	for i, s := range l.stranded {
+		index := l.LastIndex() + 1 + uint64(i)
+		if s.lost() && l.fetched[index] == nil {
+			if !ok {
+				h.First, ok = index, true
+			}
+			h.Last = index
+		}
+		if ok && s.term != 0 {
+			h.Anchor, h.AnchorTerm = index, s.term
+			break
+		}
+	}
+	return h, ok
+}
+
+// Lend returns the first entries of another log's hole, as far as this log has them and about maxSize bytes allow.
+func (l *Log) Lend(h Hole, maxSize uint64) (entries []*raftpb.Entry) {
+	if h.AnchorTerm == 0 || l.anySlot(h.Anchor).term != h.AnchorTerm {
+		return nil
+	}
+	for index, size := h.First, uint64(0); index <= h.Last && size < maxSize; index++ {
+		e, err := l.anyEntry(index)
+		if err != nil {
+			break
+		}
+		entries, size = append(entries, e), size+uint64(l.anySlot(index).size)
+	}
+	return entries
+}
+
+func (l *Log) anyEntry(index uint64) (*raftpb.Entry, error) {
+	switch s := l.anySlot(index); {
+	case l.fetched[index] != nil:
+		return l.fetched[index], nil
+	case s.lost():
+		return nil, ErrCorrupt
+	case index > l.LastIndex():
+		return l.readBack(s)
+	}
+	return l.entry(index)
+}
+
+// Mend takes what another log has lent for the Hole, and reports whether this one is now as it was before the damage.
+// An entry's record replaces all later entries, so nothing is written until it can all be written at once.
+func (l *Log) Mend(lent []*raftpb.Entry) (mended bool, err error) {
+	if l.fetched == nil {
+		l.fetched = map[uint64]*raftpb.Entry{}
+	}
+	for _, e := range lent {
+		l.fetched[e.GetIndex()] = e
+	}
+	if _, more := l.Hole(); more {
+		return false, nil
+	}
+	entries := make([]*raftpb.Entry, len(l.stranded))
+	for i := range entries {
+		if entries[i], err = l.anyEntry(l.LastIndex() + 1 + uint64(i)); err != nil {
+			return false, err
+		}
+	}
+	l.Append(entries)
+	return true, nil
+}

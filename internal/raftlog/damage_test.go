@@ -1,0 +1,222 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func summarize(t testing.TB, l *Log) {
+	l.Summarize()
+	l.writer.Submit(nil)
+	mustSync(t, l.store)
+}
+
+func reopenLog(t testing.TB, cfg Config) *Log {
+	s := mustOpen(t, cfg)
+	l := s.Logs()[0]
+	s.NewWriter().Adopt(l)
+	return l
+}
+
+// mend fetches all that a log has lost from another, and reports whether that had it all.
+func mend(t testing.TB, l, from *Log) bool {
+	for {
+		hole, ok := l.Hole()
+		if !ok {
+			return true
+		}
+		lent := from.Lend(hole, 2000)
+		if len(lent) == 0 {
+			return false
+		}
+		_, err := l.Mend(lent)
+		must(t, err)
+	}
+}
+
+func TestEveryDamagedByteBeforeTheLastFrameIsReported(t *testing.T) {
+	cfg := Config{FS: vfs.NewCrashableMem(), Dir: "log", SegmentBytes: 3000}
+	s := mustOpen(t, cfg)
+	l := fill(t, s, 6)
+	open := func() *Store {
+		clone := cfg
+		clone.FS = cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		return mustOpen(t, clone)
+	}
+	lastFrame := l.slot(6).at - frameHeaderBytes
+	for _, span := range [][2]position{{at(1, 0), at(1, s.mu.segments[1].previousEnd)}, {at(2, 0), lastFrame}} {
+		for p := span[0]; p < span[1]; p++ {
+			flipByte(t, s, p)
+			if damage := open().Damage(); len(damage) == 0 || !errors.Is(damage[0], ErrCorrupt) {
+				t.Fatalf("damage at %d of segment %d is reported as %v", p.offset(), p.segment(), damage)
+			}
+			flipByte(t, s, p)
+		}
+	}
+	flipByte(t, s, lastFrame+100)
+	if torn := open(); torn.Logs()[0].LastIndex() != 5 || len(torn.Damage()) > 0 {
+		t.Fatalf("a torn last frame leaves %d entries, want 5; damage: %v", torn.Logs()[0].LastIndex(), torn.Damage())
+	}
+}
+
+func TestMissingSegmentsAreReportedAtEveryStart(t *testing.T) {
+	for _, numbers := range [][]uint32{{1}, {2}, {1, 2, 3}} {
+		cfg := config(vfs.NewMem())
+		s := mustOpen(t, cfg)
+		fill(t, s, 30)
+		for _, number := range numbers {
+			must(t, cfg.FS.Remove(s.folder.name(number, segmentSuffix)))
+		}
+		cfg.MustExist = true
+		for range 2 {
+			if len(mustOpen(t, cfg).Damage()) == 0 {
+				t.Fatalf("the loss of segments %v is not reported", numbers)
+			}
+		}
+	}
+}
+
+func TestDamageToAppliedEntriesCostsNothingAndGoesWithItsSegment(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	l := fill(t, mustOpen(t, cfg), 30)
+	l.SetHardState(1, 7, 30)
+	summarize(t, l)
+	flipByte(t, l.store, l.slot(3).at+500)
+
+	l = reopenLog(t, cfg)
+	whole := l.Align(10, 1)
+	_, holed := l.Hole()
+	if _, vote, _ := l.HardState(); !whole || holed || l.FirstIndex() != 11 || l.LastIndex() != 30 || vote != 7 {
+		t.Fatalf("whole: %v, holed: %v, entries %d to %d, vote %d", whole, holed, l.FirstIndex(), l.LastIndex(), vote)
+	}
+	segment, ok := l.store.DamagedSegment()
+	l.Evacuate(segment, 10)
+	summarize(t, l)
+	must(t, l.store.DropThrough(segment))
+	if damage := mustOpen(t, cfg).Damage(); !ok || len(damage) > 0 {
+		t.Fatalf("named a segment: %v; still damaged: %v", ok, damage)
+	}
+}
+
+func TestLogsThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
+	var logs []*Log
+	for _, lost := range [][]uint64{{3, 4, 5, 20}, {9, 30}} {
+		cfg := config(vfs.NewMem())
+		l := fill(t, mustOpen(t, cfg), 30)
+		summarize(t, l)
+		for _, index := range lost {
+			flipByte(t, l.store, l.slot(index).at+500)
+		}
+		l = reopenLog(t, cfg)
+		if l.Align(0, 0); l.LastIndex() != lost[0]-1 {
+			t.Fatalf("the log shows %d entries, after losing %v", l.LastIndex(), lost)
+		}
+		logs = append(logs, l)
+	}
+	if !mend(t, logs[0], logs[1]) || !mend(t, logs[1], logs[0]) || logs[0].LastIndex() != 30 || logs[1].LastIndex() != 30 {
+		t.Fatalf("the logs end at %d and %d", logs[0].LastIndex(), logs[1].LastIndex())
+	}
+}
+
+func TestAStateOfAnotherTermResetsTheLog(t *testing.T) {
+	l := fill(t, mustOpen(t, config(vfs.NewMem())), 10)
+	whole := l.Align(5, 2)
+	if index, term := l.End(); whole || index != 5 || term != 2 {
+		t.Fatalf("whole: %v, ending at %d of term %d", whole, index, term)
+	}
+}
+
+func TestDamageFoundOnReadingBackSparesTheStore(t *testing.T) {
+	s := mustOpen(t, config(vfs.NewMem()))
+	l := fill(t, s, 30)
+	l.Release(30)
+	flipByte(t, s, l.slot(2).at+500)
+	_, err := l.Entries(1, 4, noLimit)
+	if segment, ok := s.DamagedSegment(); !errors.Is(err, ErrCorrupt) || !ok || segment != 1 {
+		t.Fatalf("got %v, and segment %d named: %v", err, segment, ok)
+	}
+	summarize(t, l)
+}
+
+// follow changes a log as Raft might: later leaders replace what is not committed, and send snapshots.
+func follow(rng *rand.Rand, l *Log) {
+	term, vote, commit := l.HardState()
+	from := l.LastIndex() + 1
+	switch n := rng.IntN(100); {
+	case n < 15 || term == 0:
+		term, vote, from = term+1, rng.Uint64N(3), commit+1+rng.Uint64N(from-commit)
+	case n < 17:
+		commit = from + rng.Uint64N(20)
+		from = commit + 1
+		l.Reset(commit, term)
+		l.SetMeta(fmt.Append(nil, commit))
+	case n < 40:
+		commit += rng.Uint64N(from - commit)
+	}
+	l.SetHardState(term, vote, commit)
+	for i := range 1 + rng.Uint64N(3) {
+		l.Append([]*raftpb.Entry{{Index: new(from + i), Term: &term, Data: fmt.Appendf(make([]byte, rng.IntN(900)), "%d %d", from+i, term)}})
+	}
+}
+
+// Whatever happens to the bytes of a segment, a log that is not in doubt is as it was once it is mended.
+// Only the end of the last segment can go unnoticed, and that leaves the log as it was earlier.
+func FuzzRecovery(f *testing.F) {
+	for i := range 300 {
+		f.Add(uint8(i), uint8(i/3), uint16(i*i*11), uint16([]int{1, 1, 700, 4096}[i%4]), i%5 == 0)
+	}
+	f.Fuzz(func(t *testing.T, seed, file uint8, offset, length uint16, cut bool) {
+		cfg, rng := config(vfs.NewMem()), rand.New(rand.NewPCG(uint64(seed), 0))
+		s := mustOpen(t, cfg)
+		original := fill(t, s, 0)
+		states := []modelLog{{}}
+		for range 80 {
+			follow(rng, original)
+			if rng.IntN(10) == 0 {
+				original.Summarize()
+			}
+			original.writer.Submit(nil)
+			mustSync(t, s)
+			state, err := readLog(original)
+			must(t, err)
+			states = append(states, state)
+		}
+		g := s.mu.segments[int(file)%len(s.mu.segments)]
+		name := s.folder.name(g.number, segmentSuffix)
+		b := readFile(t, cfg.FS, name)
+		from := int(offset) % len(b)
+		for i := from; i < min(from+int(length), len(b)); i++ {
+			b[i] ^= 1
+		}
+		if cut {
+			b = b[:from]
+		}
+		writeFile(t, cfg.FS, name, b)
+
+		l := reopenLog(t, cfg)
+		if l.Doubtful() {
+			if len(l.store.Damage()) == 0 {
+				t.Fatal("the log is in doubt, and no damage is reported")
+			}
+			return
+		}
+		mended := mend(t, l, original)
+		got, err := readLog(l)
+		must(t, err)
+		if g != s.syncer.active {
+			states = states[len(states)-1:]
+			if !mended {
+				t.Fatal("the original cannot mend its copy")
+			}
+		}
+		if mended && !slices.ContainsFunc(states, got.equal) {
+			t.Fatalf("recovered a state that it should not have: entries %d to %d", got.base, got.last())
+		}
+	})
+}

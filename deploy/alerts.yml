@@ -134,3 +134,32 @@ groups:
         annotations:
           summary: Leaders keep changing. Look for a bad network or a starved machine.
           runbook: Slow or refused requests
+
+      - alert: LedgerlineCertificateExpiring
+        expr: ledgerline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: A certificate is about to expire
+
+      - alert: LedgerlineCertificateExpiringSoon
+        expr: ledgerline_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}, and then nobody can connect."
+          runbook: A certificate is about to expire
+
+      - alert: LedgerlineCallersRefused
+        expr: sum(rate(ledgerline_access_refusals_total[5m])) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanize }} calls a second lack credentials or a right."
+          runbook: Many refused callers
+
+      - alert: LedgerlineAuditLogFailing
+        expr: increase(ledgerline_audit_unwritten_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log. The entries are in its own log."
+          runbook: The audit log

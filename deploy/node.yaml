@@ -9,4 +9,5 @@ http: ":7101"
 peers: ["db1:7100", "db2:7100", "db3:7100"]
 # A node that has lost its disk waits for the cluster. Only `ledgerline init` starts one.
 join-only: true
+# This node's own: the files in certs/nodes/HOST. A renewed one is taken up without a restart.
 certs: /etc/ledgerline/certs

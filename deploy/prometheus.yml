@@ -9,7 +9,7 @@ scrape_configs:
   - job_name: ledgerline
     scheme: https
     tls_config: {ca_file: ca.crt}
-    # An API key that may read every table.
+    # The secret that `ledgerline api-key create monitoring '*:metrics'` printed.
     authorization: {credentials_file: ledgerline.key}
     static_configs:
       - targets: ["db1:7101", "db2:7101", "db3:7101"]

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/audit"
+	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/host"
 	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
@@ -72,9 +74,25 @@ func someRequests() *Requests {
 	return r
 }
 
+func someCredentials(t *testing.T) *certs.Credentials {
+	ca, err := certs.OpenOrCreate(t.TempDir())
+	if err == nil {
+		_, err = ca.Add(certs.Node, "db1")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	own, err := certs.LoadNode(ca.Folder(certs.Node, "db1"), "db1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return own
+}
+
 func scraped(t *testing.T) string {
 	w := httptest.NewRecorder()
 	sources := Sources{Requests: someRequests(), Host: fakeHost{}, Logs: fakeLogs{}, Engine: fakeEngine{}, Dir: t.TempDir()}
+	sources.Certs, sources.Audit = someCredentials(t), audit.New(t.TempDir(), "n1", nil)
 	Handler(sources).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	return w.Body.String()
 }

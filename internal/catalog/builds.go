@@ -58,7 +58,7 @@ func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 	}
 	unindexable := l.unindexable(t, x)
 	switch {
-	case len(unindexable) > 0:
+	case len(unindexable) > 0 && !heldBack(t, x):
 		next := l.setState(e, t, x, api.Index_FAILED)
 		next.Failure = "some records cannot be indexed; change or delete them, then create the index again"
 		next.Unindexable = unindexable

@@ -70,6 +70,11 @@ func Run(ctx context.Context, cfg Config) error {
 		loaded := make(chan error, 1)
 		go func() { loaded <- lab.Run(load) }()
 		n := newNemesis(lab, faults)
+		if slices.ContainsFunc(faults, dropsNames) {
+			var err error
+			n.trial, err = lab.NewTrial(ctx)
+			lab.complain(err)
+		}
 		done = n.run(ctx, cfg.Duration)
 		workload.Sleep(ctx, afterglow)
 		stop()

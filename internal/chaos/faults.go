@@ -38,6 +38,7 @@ var faults = []fault{
 	{"ragged-heal", 2, (*nemesis).raggedHeal},
 	{"failpoint-alter-state", 2, (*nemesis).alterState},
 	{"change-replicas", 1, (*nemesis).changeReplicas},
+	{"drop-cut-off", 3, (*nemesis).dropCutOff},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -33,6 +34,9 @@ type nemesis struct {
 	// chores and joining are the parts of faults that end once the round is healed.
 	chores  sync.WaitGroup
 	joining bool
+	// trial is what is dropped and created again, at most once in a round.
+	trial    *workload.Trial
+	renewing atomic.Bool
 }
 
 // fault is one way to hurt a cluster.

@@ -30,7 +30,7 @@ func (c *checker) checkAudit() {
 		}
 	}
 	for _, t := range c.tables {
-		if scans[t.Name] == nil && c.Audited {
+		if scans[t.Name] == nil && c.Audited && !t.reused {
 			c.lack(Audit, "the history has no final scan of %s", t.Name)
 		}
 	}
@@ -86,6 +86,10 @@ func (c *checker) checkProgress() {
 		if op.Audit || op.Kind == history.KindDrop {
 			continue
 		}
+		if t := c.table(op.Table); t != nil && t.reused {
+			c.tally(reusedName, op)
+			continue
+		}
 		c.count(op)
 		if op.IsWrite() {
 			writes = append(writes, op)
@@ -102,7 +106,7 @@ func (c *checker) checkProgress() {
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
 		// Scans are rare, and a share of so few says nothing. The audit demands one.
 		const enoughScans = 10
-		if t := c.Calls[kind]; kind != "new index" && (kind != "scan" || t.Sent >= enoughScans) && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
+		if t := c.Calls[kind]; kind != "new index" && kind != reusedName && (kind != "scan" || t.Sent >= enoughScans) && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
 			c.lack(Progress, "only %d of %d calls of the kind %q were answered", t.Answered, t.Sent, kind)
 		}
 	}
@@ -125,6 +129,13 @@ func (c *checker) count(op *history.Op) {
 	case len(op.Search.Tokens) > 0:
 		kind = "token query"
 	}
+	c.tally(kind, op)
+}
+
+// reusedName is the kind of the calls to tables that are dropped and created again.
+const reusedName = "reused name"
+
+func (c *checker) tally(kind string, op *history.Op) {
 	if c.Calls[kind] == nil {
 		c.Calls[kind] = &Tally{Failures: map[history.Failure]int{}}
 	}

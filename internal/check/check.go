@@ -5,7 +5,8 @@
 // Versions put each record's writes in order, and the calls' times bound when
 // each version began and ended (life.go). Keys and unique values go to Porcupine
 // (keys.go, owners.go), and each page is compared with what its records may have
-// been and must have been while it was read (pages.go). Wherever a history allows
+// been and must have been while it was read (pages.go). A name that is dropped and created
+// again is first split into its lifetimes (lifetimes.go). Wherever a history allows
 // two readings, the checker takes the one that is kinder to the store.
 package check
 
@@ -131,6 +132,7 @@ func History(h *history.History, options Options) *Report {
 	for _, x := range h.Indexes {
 		c.indexes = append(c.indexes, newIndex(x, c.table(x.Table)))
 	}
+	c.separateLifetimes()
 	c.sortOut()
 	for _, t := range c.tables {
 		c.checkKeys(t)

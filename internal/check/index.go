@@ -19,13 +19,15 @@ type index struct {
 	pages        []*history.Op
 	// The promises hold from ready to dropped.
 	ready, dropped time.Duration
+	// It may refuse duplicates only from created to gone.
+	created, gone time.Duration
 }
 
 // entry is a record's place in an index.
 type entry struct{ value, position string }
 
 func newIndex(def history.Index, t *table) *index {
-	x := &index{Index: def, table: t, ready: dawn, dropped: never}
+	x := &index{Index: def, table: t, ready: dawn, dropped: never, created: dawn, gone: never}
 	if def.Online {
 		x.ready = never
 	}
@@ -43,6 +45,9 @@ func (x *index) add(op *history.Op) {
 	switch {
 	case op.Kind == history.KindDrop:
 		x.dropped = min(x.dropped, op.Sent)
+		if op.Failure == "" {
+			x.gone = min(x.gone, op.Done)
+		}
 	case op.Failure == "":
 		x.pages = append(x.pages, op)
 		x.ready = min(x.ready, op.Done)

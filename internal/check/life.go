@@ -23,6 +23,8 @@ type table struct {
 	lives []*life
 	byKey map[string]*life
 	scans []*history.Op
+	// reused says that this is one lifetime of a name. It is meant to refuse much, and may not last until the audit.
+	reused bool
 }
 
 // life is all that the history says about one key.

@@ -131,7 +131,8 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 			record = w.Fields // A duplicate may be found before a condition fails.
 		}
 		for _, x := range c.indexes {
-			if _, ok := x.entry(record); ok && x.Unique && x.table == t && !slices.Contains(wanted, us.of(x, record)) {
+			exists := x.table == t && x.created <= w.Done && w.Sent <= x.gone
+			if _, ok := x.entry(record); ok && x.Unique && exists && !slices.Contains(wanted, us.of(x, record)) {
 				wanted = append(wanted, us.of(x, record))
 			}
 		}
@@ -147,7 +148,7 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 	}
 	switch len(taken) {
 	case 0:
-		c.violate(P2, w, "refused as a duplicate, but no other record had any of its values during the call")
+		c.violate(P2, w, "refused as a duplicate, but no other record had any of its values during the call, in a unique index that existed then")
 	case 1:
 		other := func(o owners) (owners, bool) { return o, len(o.keys) > 1 || (len(o.keys) == 1 && !o.has(l.key)) }
 		taken[0].answers = append(taken[0].answers, step[owners]{w.Sent, w.Done, other, "is refused to " + l.key, w})

@@ -25,7 +25,7 @@ type Table struct {
 	Key  []string `json:"key"`
 }
 
-// Index is one build of an index. A history uses each name once.
+// Index is one build of an index. Its name is used once, unless CreateIndex records it.
 type Index struct {
 	Table           string   `json:"table"`
 	Name            string   `json:"name"`

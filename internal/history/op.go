@@ -20,6 +20,7 @@ const (
 	KindGet    Kind = "get"
 	KindScan   Kind = "scan"
 	KindQuery  Kind = "query"
+	KindCreate Kind = "create"
 	KindDrop   Kind = "drop"
 )
 
@@ -69,6 +70,8 @@ type Op struct {
 	IfVersion *uint64  `json:"if_version,omitempty"`
 	IfAbsent  bool     `json:"if_absent,omitempty"`
 	Search    *Search  `json:"search,omitempty"`
+	NewTable  *Table   `json:"new_table,omitempty"`
+	NewIndex  *Index   `json:"new_index,omitempty"`
 
 	Failure Failure `json:"failure,omitempty"`
 	Message string  `json:"message,omitempty"`
@@ -170,7 +173,24 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	return op
 }
 
-// Drop records a request to drop an index, which ends its promises.
+// CreateTable records, from its first try to its last, the creation of a table whose
+// name may be used again. Such a table is not among History.Tables, nor are its indexes
+// among History.Indexes. Each creation must be of a new one, and follow the last one's end.
+func CreateTable(call Call, t Table, err error) *Op {
+	op := newOp(call, KindCreate, t.Name, err)
+	op.NewTable = &t
+	return op
+}
+
+// CreateIndex does the same for an index of such a table.
+func CreateIndex(call Call, x Index, err error) *Op {
+	op := newOp(call, KindCreate, x.Table, err)
+	op.Index, op.NewIndex = x.Name, &x
+	return op
+}
+
+// Drop records a request to drop an index, or with no index a table. That ends its
+// promises, and once it is acknowledged nothing more may come of what was dropped.
 func Drop(call Call, table, index string, err error) *Op {
 	op := newOp(call, KindDrop, table, err)
 	op.Index = index

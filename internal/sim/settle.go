@@ -85,6 +85,9 @@ func (w *world) problem(reports []*wire.Report) string {
 		}
 	}
 	for _, t := range w.view.Tables() {
+		if t.Dropping {
+			return fmt.Sprintf("table %s is being dropped", t.Name)
+		}
 		for _, x := range t.Indexes {
 			if x.State != api.Index_READY && x.State != api.Index_FAILED {
 				return fmt.Sprintf("index %s is %v", x.Name, x.State)

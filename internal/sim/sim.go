@@ -59,6 +59,7 @@ type Stats struct {
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds, Rebuilds       int
 	Compared, Differences, Fives         int
+	Drops                                int
 }
 
 // Add sums up two runs.
@@ -68,6 +69,7 @@ func (s *Stats) Add(t Stats) {
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
+		s.Drops + t.Drops,
 	}
 }
 

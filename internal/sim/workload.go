@@ -130,6 +130,9 @@ func (l *workload) start(within time.Duration) {
 	maybe(30, func() { l.spread(l.open) })
 	maybe(30, func() { l.spread(l.byCustomer) })
 	maybe(10, func() { l.dropIndex(oneOf(l.schedule, l.byCustomer, l.byHandle)) })
+	if !l.calm && l.chance(25) {
+		l.reuseNames()
+	}
 }
 
 func (l *workload) spread(x *shopIndex) {
@@ -147,7 +150,7 @@ func (l *workload) dropIndex(x *shopIndex) {
 // forsake ends an index's promises.
 func (l *workload) forsake(x *shopIndex) {
 	l.indexes = slices.DeleteFunc(l.indexes, func(y *shopIndex) bool { return y == x })
-	l.operator.record(history.Drop(history.Call{Client: l.operator.name, Sent: l.now, Done: l.now}, x.Table, x.Name, nil))
+	l.operator.record(history.Drop(history.Call{Client: l.operator.name, Sent: l.now, Done: l.now}, x.Table, x.Name, errNoReply))
 }
 
 func (l *workload) loop(c *client) {

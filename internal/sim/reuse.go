@@ -100,8 +100,8 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	if index != "" {
 		req.Change = &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: trials, Index: index}}
 	}
-	shard := oneOf(r.schedule, ranges...).Shard
-	r.inject(0, oneOf(r.schedule, func() { r.cutOffMajority(shard) }, func() { r.cutOffMajority(shard) }, func() { r.strand(shard) }, func() {}))
+	shard, source := oneOf(r.schedule, ranges...).Shard, oneOf(r.schedule, r.view.TableNamed(trials).Ranges...).Shard
+	r.inject(0, oneOf(r.schedule, func() { r.cutOffMajority(shard) }, func() { r.cutOffMajority(shard) }, func() { r.strand(shard, source) }, func() {}))
 
 	dropped, eager := false, r.chance(30)
 	begun := func() bool {
@@ -157,12 +157,13 @@ func (w *world) cutOffMajority(shard uint32) {
 	w.faultsUntil = max(w.faultsUntil, w.now+d)
 }
 
-// strand leaves one of a shard's replicas in touch with only one other machine, so it hears of little but can still ask.
-func (w *world) strand(shard uint32) {
-	all, contact := w.holders(shard), w.victim()
-	if len(all) == 0 {
+// strand leaves one of a shard's replicas in touch with nobody but another shard's leader, so it hears of little and can still ask.
+func (w *world) strand(shard, other uint32) {
+	all, t := w.holders(shard), w.truths[other]
+	if len(all) == 0 || t == nil || t.term == 0 {
 		return
 	}
+	contact := t.leader().machine
 	m := all[0]
 	w.cut(fmt.Sprint(m, " reaches only ", contact), between(w.schedule, time.Second, longest), func(from, to *machine) bool {
 		return (from == m || to == m) && from != contact && to != contact

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/ledgerline/internal/crew"
 	"github.com/ledgerline/ledgerline/internal/kv"
 )
 
@@ -46,9 +47,11 @@ type Config struct {
 
 // Engine is a kv.Engine on disk.
 type Engine struct {
-	cfg    Config
-	db     *pebble.DB
-	tables sstable.WriterOptions // for fillers
+	cfg     Config
+	db      *pebble.DB
+	tables  sstable.WriterOptions // for fillers
+	crew    *crew.Crew
+	dropped dropped
 	// serving is false until db is set, which a compaction may precede, and while the engine closes.
 	serving atomic.Bool
 	stalls  atomic.Uint64
@@ -61,7 +64,7 @@ var _ kv.Engine = (*Engine)(nil)
 // open takes the files as they are, and lets benchmarks try other settings.
 func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
-	e := &Engine{cfg: cfg}
+	e := &Engine{cfg: cfg, crew: crew.New()}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
 	adjust(options)
@@ -121,11 +124,12 @@ func (e *Engine) Spaces() []uint64 {
 	return ids
 }
 
-// Drop deletes a space.
+// Drop deletes a space, and soon gives its disk back.
 func (e *Engine) Drop(id uint64) {
 	s := e.Space(id)
 	s.DeleteRange(nil, nil)
 	s.Commit()
+	e.reclaimSoon(id)
 }
 
 // Flush returns once every earlier commit is durable.
@@ -135,6 +139,7 @@ func (e *Engine) Flush() { e.must(e.db.Flush()) }
 // must have been closed.
 func (e *Engine) Close() error {
 	e.serving.Store(false)
+	e.crew.Stop()
 	return errors.Join(e.db.Flush(), e.db.Close())
 }
 

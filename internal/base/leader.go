@@ -170,7 +170,7 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 		reply.Records, reply.Versions = append(reply.Records, stored.Record), append(reply.Versions, stored.Version)
 		size, largest = size+len(stored.Record), max(largest, len(stored.Record))
 		if room > 0 && size > room {
-			reply = &wire.ReadReply{RecordBytes: uint32(largest)}
+			reply = &wire.ReadReply{Lsn: l.state.Lsn, RecordBytes: uint32(largest)}
 			break
 		}
 		if size > maxReplyBytes {

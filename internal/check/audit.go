@@ -25,7 +25,7 @@ func (c *checker) checkAudit() {
 			c.violate(Audit, op, "a call failed after every fault was healed")
 		case op.Kind == history.KindScan:
 			scans[op.Table] = op
-		case op.Kind == history.KindQuery && !healthy(op):
+		case op.Kind == history.KindQuery && op.Failure == "" && !healthy(op):
 			c.violate(Audit, op, "the lag is not healthy after every fault was healed")
 		}
 	}
@@ -64,10 +64,10 @@ func (c *checker) compare(x *index, scan *history.Op) {
 		}
 		at := place{e.value, x.table.life(stored.Record)}
 		if !finished[e.value] {
-			c.violate(Audit, scan, "the audit did not read all of %s in %s", stored.Record.Pick(x.Partition...), x.Name)
+			c.violate(Audit, scan, "the audit did not read all of %s in %s", stored.Record.Project(x.Partition...), x.Name)
 			return
 		}
-		if row := rows[at]; !maps.Equal(row.Pick(x.shown...), stored.Record.Pick(x.shown...)) {
+		if row := rows[at]; !maps.Equal(row.Project(x.shown...), stored.Record.Project(x.shown...)) {
 			c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.story(at.life, scan.Sent, never))
 		}
 		delete(rows, at)
@@ -91,6 +91,9 @@ func (c *checker) checkProgress() {
 			continue
 		}
 		c.count(op)
+		if c.isRandom(op) {
+			continue
+		}
 		if op.IsWrite() {
 			writes = append(writes, op)
 		} else if op.Kind == history.KindQuery && op.Answered() {
@@ -118,9 +121,16 @@ func (c *checker) checkProgress() {
 	}
 }
 
+func (c *checker) isRandom(op *history.Op) bool {
+	t := c.table(op.Table)
+	return t != nil && t.Random
+}
+
 func (c *checker) count(op *history.Op) {
 	kind := string(op.Kind)
 	switch x := c.index(op.Table, op.Index); {
+	case x == nil && c.isRandom(op):
+		kind = "random table"
 	case x == nil:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.

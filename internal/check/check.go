@@ -99,7 +99,7 @@ func (r *Report) String() string {
 	var text strings.Builder
 	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
 		t := r.Calls[kind]
-		fmt.Fprintf(&text, "%-11s %8d sent %8d answered", kind, t.Sent, t.Answered)
+		fmt.Fprintf(&text, "%-12s %8d sent %8d answered", kind, t.Sent, t.Answered)
 		for _, failure := range slices.Sorted(maps.Keys(t.Failures)) {
 			fmt.Fprintf(&text, "  %s %d", failure, t.Failures[failure])
 		}
@@ -116,6 +116,7 @@ type checker struct {
 	tables  []*table
 	indexes []*index
 	tokens  map[string]tokenWrite
+	reused  map[string]bool // request ids
 }
 
 // History checks every promise. It does not change the history.
@@ -140,6 +141,11 @@ func History(h *history.History, options Options) *Report {
 	c.checkOwners()
 	for _, x := range c.indexes {
 		c.checkPages(x)
+		c.checkIndexable(x)
+	}
+	c.checkInvalid()
+	for _, f := range h.FailedBuilds {
+		c.checkFailure(f)
 	}
 	c.checkAudit()
 	c.checkProgress()
@@ -149,10 +155,10 @@ func History(h *history.History, options Options) *Report {
 
 // sortOut hands each operation to the records and the index that it is about.
 func (c *checker) sortOut() {
-	reused := reusedIDs(c.ops)
+	c.reused = reusedIDs(c.ops)
 	for _, op := range c.ops {
 		t, x := c.table(op.Table), c.index(op.Table, op.Index)
-		if fault := malformed(op, t, x, reused[op.RequestID]); fault != "" {
+		if fault := malformed(op, t, x, c.reused[op.RequestID]); fault != "" {
 			c.violate(Contract, op, "%s", fault)
 			continue
 		}
@@ -183,7 +189,8 @@ func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 			return "the table and its indexes exist"
 		}
 	case history.Invalid:
-		if !reusedID {
+		drawn := t != nil && t.Random && (op.IsWrite() || op.Kind == history.KindQuery) // Left to checkInvalid.
+		if !reusedID && !drawn {
 			return "a valid request must not get this error"
 		}
 	default:

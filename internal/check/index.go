@@ -1,7 +1,6 @@
 package check
 
 import (
-	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +15,9 @@ type index struct {
 	table *table
 	// order holds the fields that order a value's rows, and shown those that a row has.
 	order, shown []string
-	pages        []*history.Op
+	// indexed holds the partition and sort fields, and dotted those of them, and of the where, that have a dot.
+	indexed, dotted []string
+	pages           []*history.Op
 	// The promises hold from ready to dropped.
 	ready, dropped time.Duration
 	// It may refuse duplicates only from created to gone.
@@ -36,8 +37,10 @@ func newIndex(def history.Index, t *table) *index {
 	}
 	x.shown = slices.Concat(x.order, def.Partition, def.Include)
 	for name := range def.Where {
-		x.shown = append(x.shown, name)
+		x.shown, x.dotted = append(x.shown, name), append(x.dotted, name)
 	}
+	x.indexed = slices.Concat(def.Partition, def.Sort)
+	x.dotted = slices.DeleteFunc(append(x.dotted, x.indexed...), func(path string) bool { return !strings.Contains(path, ".") })
 	return x
 }
 
@@ -62,10 +65,19 @@ func (x *index) blame(p Promise) Promise {
 	return p
 }
 
+// selects reports whether a record should have an entry.
+func (x *index) selects(r history.Record) bool {
+	for path, want := range x.Where {
+		if !compares(r.Get(path), api.Condition_EQ, want) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(x.indexed, func(path string) bool { return r.Get(path) == nil })
+}
+
 // entry returns false for a record that the index does not hold.
 func (x *index) entry(r history.Record) (entry, bool) {
-	missing := func(name string) bool { return r[name] == nil }
-	if !r.Has(x.Where) || slices.ContainsFunc(x.Partition, missing) || slices.ContainsFunc(x.Sort, missing) {
+	if !x.selects(r) || x.isUnindexable(r) {
 		return entry{}, false
 	}
 	return entry{x.value(r), encode(r, x.order)}, true
@@ -73,13 +85,15 @@ func (x *index) entry(r history.Record) (entry, bool) {
 
 // value is the same for records with the same partition fields.
 func (x *index) value(r history.Record) string {
-	r = r.Pick(x.Partition...)
-	for name, v := range r {
+	var out []byte
+	for _, path := range x.Partition {
+		v := r.Get(path)
 		if text, ok := v.(string); ok && x.CaseInsensitive {
-			r[name] = strings.ToLower(text)
+			v = strings.Map(leastCase, text)
 		}
+		out = appendValue(out, v)
 	}
-	return encode(r, x.Partition)
+	return string(out)
 }
 
 // match returns a record's entry if a search asks for it, whatever the page.
@@ -104,43 +118,6 @@ func (x *index) prefix(b *history.Bound) string {
 	if b == nil {
 		return ""
 	}
-	return encode(b.Fields, x.Sort[:len(b.Fields)])
-}
-
-// passes applies a filter. A checked workload filters only on fields that every record has.
-func passes(filter []history.Condition, r history.Record) bool {
-	for _, c := range filter {
-		for name := range c.Than {
-			order := strings.Compare(encode(r, []string{name}), encode(c.Than, []string{name}))
-			if !accepts[c.Op][order+1] {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// accepts says whether an operator accepts less, equal and greater.
-var accepts = map[api.Condition_Op][3]bool{
-	api.Condition_EQ: {false, true, false}, api.Condition_NE: {true, false, true},
-	api.Condition_LT: {true, false, false}, api.Condition_LE: {true, true, false},
-	api.Condition_GT: {false, false, true}, api.Condition_GE: {false, true, true},
-}
-
-// encode returns a string that sorts as the named fields do, in turn.
-func encode(r history.Record, names []string) string {
-	var out []byte
-	for _, name := range names {
-		switch v := r[name].(type) {
-		case bool:
-			out = append(out, map[bool]byte{false: 1, true: 2}[v])
-		case int64:
-			out = binary.BigEndian.AppendUint64(append(out, 3), uint64(v)^(1<<63))
-		case string:
-			out = append(append(append(out, 4), strings.ReplaceAll(v, "\x00", "\x00\x01")...), 0, 0)
-		default:
-			out = append(out, 0)
-		}
-	}
-	return string(out)
+	given := slices.DeleteFunc(slices.Clone(x.Sort), func(path string) bool { return b.Fields.Get(path) == nil })
+	return encode(b.Fields, given)
 }

@@ -51,7 +51,7 @@ func (us *uniques) of(x *index, r history.Record) *unique {
 		us.by[x] = map[string]*unique{}
 	}
 	if us.by[x][value] == nil {
-		u := &unique{index: x, value: value, name: fmt.Sprintf("ownership of %s in %s", r.Pick(x.Partition...), x.Name)}
+		u := &unique{index: x, value: value, name: fmt.Sprintf("ownership of %s in %s", r.Project(x.Partition...), x.Name)}
 		us.by[x][value] = u
 		us.all = append(us.all, u)
 	}

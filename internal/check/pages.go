@@ -149,7 +149,7 @@ func (p *page) checkRows() {
 // shows tests whether a row is a picture of a record.
 func (p *page) shows(row history.Record) func(history.Record) bool {
 	return func(r history.Record) bool {
-		return maps.Equal(r, row) || (!p.Search.Full && r.Has(row) && row.Has(r.Pick(p.x.shown...)))
+		return maps.Equal(r, row) || (!p.Search.Full && maps.Equal(row, r.Project(p.x.shown...)))
 	}
 }
 

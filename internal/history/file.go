@@ -17,6 +17,8 @@ type line struct {
 	Index *Index `json:"index,omitempty"`
 	Op    *Op    `json:"op,omitempty"`
 	Event *Event `json:"event,omitempty"`
+
+	FailedBuild *FailedBuild `json:"failed_build,omitempty"`
 	// End holds the format, and says that no call is still open. Without it a
 	// write may be missing, and every record that it wrote would look invented.
 	End int `json:"end,omitempty"`
@@ -44,6 +46,9 @@ func (r *Recorder) Op(op *Op) { r.write(line{Op: op}) }
 
 // Event records a line of the timeline.
 func (r *Recorder) Event(e Event) { r.write(line{Event: &e}) }
+
+// FailedBuild records why a build failed.
+func (r *Recorder) FailedBuild(f FailedBuild) { r.write(line{FailedBuild: &f}) }
 
 // End completes the history. Every call must have been recorded by then.
 func (r *Recorder) End() error {
@@ -84,6 +89,8 @@ func Read(r io.Reader) (*History, error) {
 			h.Tables = append(h.Tables, *l.Table)
 		case l.Index != nil:
 			h.Indexes = append(h.Indexes, *l.Index)
+		case l.FailedBuild != nil:
+			h.FailedBuilds = append(h.FailedBuilds, *l.FailedBuild)
 		case l.End == format:
 			return h, nil
 		default:

@@ -17,12 +17,17 @@ type History struct {
 	Indexes []Index
 	Ops     []*Op
 	Events  []Event
+
+	FailedBuilds []FailedBuild
 }
 
 // Table is a table that was empty when the history began.
 type Table struct {
 	Name string   `json:"name"`
 	Key  []string `json:"key"`
+	// Random says that its schema and records were drawn. Its calls are counted apart,
+	// so that they cannot make up for failures of the others.
+	Random bool `json:"random,omitempty"`
 }
 
 // Index is one build of an index. Its name is used once, unless CreateIndex records it.
@@ -65,6 +70,10 @@ func Merge(uncertainty time.Duration, parts ...*History) *History {
 		for _, op := range part.Ops {
 			op.Sent -= uncertainty
 			op.Done += uncertainty
+		}
+		for _, f := range part.FailedBuilds {
+			f.Sent, f.Done = f.Sent-uncertainty, f.Done+uncertainty
+			all.FailedBuilds = append(all.FailedBuilds, f)
 		}
 		all.Ops = append(all.Ops, part.Ops...)
 		all.Events = append(all.Events, part.Events...)

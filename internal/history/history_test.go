@@ -12,6 +12,8 @@ import (
 
 func TestAHistorySurvivesItsFile(t *testing.T) {
 	record := Record{"id": int64(math.MinInt64), "name": "", "open": true, "note": nil}
+	record["price"], record["raw"], record["none"] = Decimal("1"), Bytes("\xff"), Bytes("")
+	record["nested"] = NewMap(Record{"list": NewList(Decimal("1.0"), NewList(), NewMap(nil), nil)})
 	want := &History{
 		Tables:  []Table{{Name: "t", Key: []string{"id"}}},
 		Indexes: []Index{{Table: "t", Name: "x", Partition: []string{"name"}, Where: Record{"open": true}}},

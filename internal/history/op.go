@@ -213,7 +213,7 @@ func (op *Op) IsWrite() bool {
 // Answered reports whether the reply said something about the data.
 func (op *Op) Answered() bool {
 	switch op.Failure {
-	case "", Duplicate, ConditionFailed:
+	case "", Duplicate, ConditionFailed, Invalid:
 		return true
 	case NotFound:
 		return op.Key != nil || op.IfVersion != nil

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// Record is a document whose values are int64, string, bool or nil. These are
-// all that a checked workload may write. Nil is an absent record.
+// Record is a document whose values are int64, string, bool, nil, or one of
+// the types in value.go. Nil is an absent record.
 //
 // It shares no code with the store's own documents, so that a fault in those
 // cannot hide from the checkers.
@@ -28,8 +27,12 @@ func Decode(doc []byte) Record {
 	if err := d.UnmarshalVT(doc); err != nil {
 		return Record{"undecodable": fmt.Sprintf("%x", doc)}
 	}
-	r := make(Record, len(d.Fields))
-	for _, f := range d.Fields {
+	return decodeFields(&d)
+}
+
+func decodeFields(d *api.Document) Record {
+	r := make(Record, len(d.GetFields()))
+	for _, f := range d.GetFields() {
 		if _, twice := r[f.Name]; twice {
 			r["repeated field"] = f.Name
 		}
@@ -48,6 +51,14 @@ func decodeValue(v *api.Value) any {
 		return kind.Integer
 	case *api.Value_Text:
 		return kind.Text
+	case *api.Value_Decimal:
+		return Decimal(kind.Decimal)
+	case *api.Value_Binary:
+		return Bytes(kind.Binary)
+	case *api.Value_List:
+		return NewList(decodeItems(kind.List)...)
+	case *api.Value_Map:
+		return NewMap(decodeFields(kind.Map))
 	}
 	return fmt.Sprintf("unsupported value %v", v)
 }
@@ -78,6 +89,14 @@ func encodeValue(v any) *api.Value {
 		return &api.Value{Kind: &api.Value_Integer{Integer: v}}
 	case string:
 		return &api.Value{Kind: &api.Value_Text{Text: v}}
+	case Decimal:
+		return &api.Value{Kind: &api.Value_Decimal{Decimal: string(v)}}
+	case Bytes:
+		return &api.Value{Kind: &api.Value_Binary{Binary: []byte(v)}}
+	case List:
+		return &api.Value{Kind: &api.Value_List{List: v.message()}}
+	case Map:
+		return &api.Value{Kind: &api.Value_Map{Map: v.message()}}
 	}
 	panic(fmt.Sprintf("history: a record cannot hold a %T", v))
 }
@@ -119,16 +138,13 @@ func (r *Record) UnmarshalJSON(text []byte) error {
 	if err := d.Decode((*map[string]any)(r)); err != nil {
 		return err
 	}
-	for name, v := range *r {
-		switch v := v.(type) {
-		case json.Number:
-			n, err := strconv.ParseInt(string(v), 10, 64)
-			if err != nil {
-				return fmt.Errorf("field %s: %w", name, err)
-			}
-			(*r)[name] = n
-		case []any, map[string]any:
-			return fmt.Errorf("field %s: a record in a history holds no lists or maps", name)
+	return r.fromJSON()
+}
+
+func (r Record) fromJSON() (err error) {
+	for name, v := range r {
+		if r[name], err = fromJSON(v); err != nil {
+			return fmt.Errorf("field %s: %w", name, err)
 		}
 	}
 	return nil

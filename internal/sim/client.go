@@ -173,7 +173,8 @@ func (c *client) query(req *api.QueryRequest, done func(*api.QueryReply)) {
 	if !index.Definition.Unique && len(req.Tokens) == 0 && c.chance(c.relayed) {
 		bucket = c.rand.IntN(len(index.Ranges))
 	}
-	shard := schema.BucketShard(index.Ranges, must(schema.NewIndex(table, index.Definition).Value(req.Match)), bucket)
+	value, _ := schema.NewIndex(table, index.Definition).Value(req.Match) // Any shard can refuse a bad match.
+	shard := schema.BucketShard(index.Ranges, value, bucket)
 	c.call(shard, &wire.Request{Op: &wire.Request_Query{Query: req}}, func(call history.Call, reply *wire.Reply, err error) {
 		c.record(history.Query(call, req, reply.GetQuery(), err))
 		done(reply.GetQuery())

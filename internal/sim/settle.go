@@ -37,6 +37,16 @@ func (w *world) rest() {
 	}
 }
 
+// awaitAway lets the catalog notice the machines that are lost for good. That moves
+// leaders, and lag is rightly unknown for a moment, so it must not happen during the audit.
+func (w *world) awaitAway() {
+	unnoticed := func(m *machine) bool {
+		node := w.view.Node(m.disk.node)
+		return m.held > 0 && node != nil && node.State == api.Node_ACTIVE
+	}
+	w.await("lost machines to be marked away", func() bool { return !slices.ContainsFunc(w.machines, unnoticed) })
+}
+
 // giveUpOnLost does what an operator would if a shard waits for a machine that is lost for good.
 func (w *world) giveUpOnLost(reports []*wire.Report) {
 	lost := w.suspect.disk.node
@@ -143,6 +153,10 @@ func (w *world) sumUp() {
 		}
 	}
 	for _, op := range w.history.Ops {
+		if op.Table == randomName {
+			w.stats.Random.count(op)
+			continue
+		}
 		if w.stats.Calls++; op.Answered() {
 			w.stats.Answered++
 		}

@@ -60,6 +60,7 @@ type Stats struct {
 	Builds, FailedBuilds, Rebuilds       int
 	Compared, Differences, Fives         int
 	Drops                                int
+	Random                               RandomStats
 }
 
 // Add sums up two runs.
@@ -70,6 +71,7 @@ func (s *Stats) Add(t Stats) {
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops,
+		s.Random.plus(t.Random),
 	}
 }
 
@@ -191,6 +193,9 @@ func (w *world) play(calm func(*workload)) {
 	w.found()
 	load := newWorkload(w)
 	load.createTables()
+	if calm == nil {
+		load.createRandomTables()
+	}
 	if w.grown {
 		w.grow()
 	}
@@ -205,6 +210,7 @@ func (w *world) play(calm func(*workload)) {
 		w.playActs(load)
 	}
 	if w.err == nil {
+		w.awaitAway()
 		w.rest()
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })

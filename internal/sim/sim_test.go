@@ -59,6 +59,9 @@ func TestSchedules(t *testing.T) {
 	if failed == 0 && played >= 50 && total.Answered < total.Calls/2 {
 		t.Errorf("only %d of %d calls were answered", total.Answered, total.Calls)
 	}
+	if r := total.Random; failed == 0 && played >= 200 && min(r.Ready, r.Unindexable, r.Duplicates, r.Refused, r.Rows) == 0 {
+		t.Errorf("something never happened to a random table: %+v", r)
+	}
 	if failed == 0 && played >= 10 && total.Attested == 0 {
 		t.Error("no read was attested")
 	}

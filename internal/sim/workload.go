@@ -40,6 +40,7 @@ type workload struct {
 	byEmail, byHandle     *shopIndex
 	open, byCustomer      *shopIndex
 	indexes               []*shopIndex // those that have been asked for
+	random                []*randomTable
 	pause                 time.Duration
 	stamps                int64
 	// tokens holds those of the latest writes to orders, by any client.
@@ -105,6 +106,9 @@ func (l *workload) startClients() {
 	for i := range between(l.schedule, 3, 8) {
 		l.running++
 		l.loop(l.newClient(fmt.Sprint("c", i)))
+	}
+	for _, t := range l.random {
+		t.startClients()
 	}
 	if l.chance(50) {
 		l.probe()
@@ -332,6 +336,9 @@ func (l *workload) audit() {
 	for _, table := range []string{users, orders} {
 		l.running++
 		c.scan(table, finish)
+	}
+	for _, t := range l.random {
+		t.audit(c)
 	}
 	for _, x := range slices.Clone(l.indexes) {
 		if topology.IndexNamed(l.view.TableNamed(x.Table), x.Name).GetState() == api.Index_FAILED && x == l.byHandle {

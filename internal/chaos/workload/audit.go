@@ -43,7 +43,7 @@ func (w *Workload) settle(ctx context.Context) (indexes []*api.IndexStatusReply,
 	err = Await(ctx, func(ctx context.Context) error {
 		status, err := w.Admin().Status(ctx, &api.StatusRequest{})
 		if err == nil {
-			indexes = slices.DeleteFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Table != w.Accounts && x.Table != w.Orders })
+			indexes = slices.DeleteFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return !w.owns(x.Table) })
 			err = cmp.Or(Whole(status), unrest(status, indexes))
 		}
 		for _, s := range status.GetShards() {
@@ -59,6 +59,10 @@ func (w *Workload) settle(ctx context.Context) (indexes []*api.IndexStatusReply,
 		return err
 	})
 	return indexes, err
+}
+
+func (w *Workload) owns(table string) bool {
+	return table == w.Accounts || table == w.Orders || slices.ContainsFunc(w.random, func(t *randomTable) bool { return t.Name == table })
 }
 
 // unrest complains unless the indexes are ready and current and hold no intent,
@@ -103,7 +107,13 @@ func (w *Workload) Audit(ctx context.Context) error {
 	var work errgroup.Group
 	work.SetLimit(auditors)
 	work.Go(func() error { return w.auditReplicas(ctx) })
+	for _, t := range w.random {
+		work.Go(func() error { return t.audit(ctx, auditor, indexes) })
+	}
 	for _, x := range indexes {
+		if scans[x.Table] == nil {
+			continue
+		}
 		for n, match := range values(x.Index.Definition, scans[x.Table].Rows) {
 			own := *auditor
 			own.Name += fmt.Sprint(n)

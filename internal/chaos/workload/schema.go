@@ -178,7 +178,9 @@ func (w *Workload) drop(ctx context.Context, name *api.IndexName) error {
 	err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}})
 	call.Done = w.now()
 	w.recorder.Op(history.Drop(call, name.Table, name.Index, err))
-	w.building.Store(nil)
+	if x := w.building.Load(); x != nil && x.Table == name.Table {
+		w.building.Store(nil)
+	}
 	return err
 }
 

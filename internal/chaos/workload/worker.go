@@ -96,8 +96,12 @@ func (k *worker) chance(percent int) bool { return k.rng.IntN(100) < percent }
 func (k *worker) id() int64 { return int64(k.Part+1)*1e9 + k.serial.Add(1) }
 
 func (k *worker) stamped(fields record) []byte {
+	return with(fields, record{"stamp": k.stamp()}).Encode()
+}
+
+func (k *worker) stamp() string {
 	k.stamps++
-	return with(fields, record{"stamp": fmt.Sprint(k.Name, ".", k.stamps)}).Encode()
+	return fmt.Sprint(k.Name, ".", k.stamps)
 }
 
 func (k *worker) put(table string, r record) *api.WriteRequest {
@@ -126,8 +130,8 @@ func (k *worker) write(req *api.WriteRequest) *history.Op {
 	}
 	if op.Failure == "" && op.Key != nil && k.chance(3) {
 		// An application may use one id for two writes by mistake. The second must not pass for the first.
-		reuse := k.update(req.Table, op.Key["id"], record{})
-		reuse.RequestId = req.RequestId
+		reuse := k.update(req.Table, nil, record{})
+		reuse.Key, reuse.RequestId = req.Key, req.RequestId
 		k.Write(reuse)
 	}
 	return op

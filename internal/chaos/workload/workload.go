@@ -4,7 +4,8 @@
 //
 // Its records are its own and not the benchmark's. A few keys and emails are
 // fought over, sort keys tie and move, and each write carries a stamp by which
-// the checker can tell whose it was.
+// the checker can tell whose it was. Beside that shop are tables whose schemas
+// and records are drawn at random (random.go).
 package workload
 
 import (
@@ -42,7 +43,7 @@ type Config struct {
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
 	// Seed draws the calls and names the tables, so a cluster takes each seed once.
 	Seed uint64
-	// Part tells apart the recorders that share a seed. Part 0 also builds indexes and spreads values.
+	// Part tells apart the recorders that share a seed. Part 0 also builds indexes, spreads values, and has the random tables.
 	Part int
 	// Shards is the number of base shards. Indexes get theirs in Quillmart's proportions.
 	Shards int
@@ -61,6 +62,7 @@ type Workload struct {
 	clients  []*client.Client
 	nodes    []oneNode
 	workers  []*worker
+	random   []*randomTable
 
 	serial    atomic.Int64
 	abandoned atomic.Int64
@@ -88,6 +90,7 @@ func Start(ctx context.Context, cfg Config, recorder *history.Recorder, now func
 			rng: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Part)<<32|uint64(i))),
 		})
 	}
+	w.drawRandomTables()
 	return w, nil
 }
 
@@ -142,13 +145,14 @@ func (w *Workload) Run(ctx context.Context) error {
 	for _, k := range w.workers {
 		wg.Go(func() { k.run(ctx) })
 	}
-	var err error
+	var err, randomErr error
 	if w.Part == 0 {
+		wg.Go(func() { randomErr = w.runRandomTables(ctx) })
 		wg.Go(func() { w.spreadValues(ctx) })
 		wg.Go(func() { err = w.buildIndexes(ctx) })
 	}
 	wg.Wait()
-	return err
+	return errors.Join(err, randomErr)
 }
 
 // Resolve retries the writes whose outcome is still unknown.
@@ -156,6 +160,9 @@ func (w *Workload) Resolve() {
 	var wg sync.WaitGroup
 	for _, k := range w.workers {
 		wg.Go(k.resolve)
+	}
+	for _, t := range w.random {
+		wg.Go(t.resolve)
 	}
 	wg.Wait()
 }

@@ -24,6 +24,7 @@ machines, and each file says how far to trust its own.
 - [access](access.md): revocation lists that pass between nodes, what a key may see, and an audit log on each node.
 - [founding](founding.md): a cluster is bootstrapped once, and its nodes find each other when all have moved.
 - [readiness](readiness.md): `/readyz` reads from a shard.
+- [dropping](dropping.md): a drop waits for a fence in every shard, and keeps its name until then.
 - [placement](placement.md): where replicas go, and how they move.
 - [documents-and-keys](documents-and-keys.md): records stay bytes, and all numbers have one key encoding.
 

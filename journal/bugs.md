@@ -15,6 +15,13 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A replaced or stolen certificate kept every right for two years. | We tested the features that we had, and had no revocation. | Lists that the CA signs, passed between nodes. | `TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown`, `TestNodesTakeUpARenewedCertificateAndDropTheOld` |
 | The key for monitoring could read every record. Any key saw every table's schema, and admins the hashes of all keys. | The table of rights in the test was written from the code, and asked only who is refused, not what a reply shows. | `*:metrics`. A delta is built from what the caller may see. | `TestSecurity`, `TestAKeySeesOnlyItsOwnTables`, `TestNobodySeesAHash` |
 | Exports could be read by every user of the machine, and their temporary files had names that could be guessed. | No test looked at a file's mode. | Private files under random names. | `TestWrittenFilesArePrivateThroughout` |
+| A drop stopped waiting for a shard that was cut off after 5 s, or 2 s for an index, and freed the name. That side went on serving the old table, and acknowledged writes that then vanished. An old unique index denied a record, with its token and a lag of 0. | No test dropped a table under faults or used a name twice, and the checker could not read such a history. One test demanded the timeout. | A drop waits for a fence in every shard ([dropping](dropping.md)). | `TestADropWaitsForAShardThatIsCutOff`; planted `table-drop-times-out`, `table-drop-forgets-indexes`, `index-drop-times-out` |
+| A `duplicate` came from an index whose drop had been acknowledged: by the same timeout, or because a second drop said `not_found` while the first was under way. | The checker let any unique index of the run explain a `duplicate`, whenever it had existed. | The drop waits for every base shard, and a second one joins it. | `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `duplicate-from-dropped-index` |
+| A table or an index was `not_found` as soon as its drop began, while shards that had not heard still served it. | As above. | It is `unavailable` until the drop has ended. | Planted `dropping-table-not-found`, `dropping-index-not-found` |
+| A follower that had heard of no fence went on answering lookups in a dropped unique index, and so in place of its successor. Found by reading. | The checker took any answer of a dropped index, if the record had the value. | The base shard refuses reads for a build that it no longer keeps. | `TestAReplicaThatNeverHearsOfTheDropFindsNoRecord`; planted `lookup-outlives-its-index` |
+| A unique rebuild that failed, or was dropped, let records gain values while a shard of the build before it could still deny them. A drop forgot that build altogether. Found by reading. | Only the way to `ready` had been thought through. | The builds of one name go oldest first. | `TestAUniqueRebuildFailsOnlyOnceTheOldBuildIsGone`, `TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing`, `TestADropWaitsForTheBuildThatARebuildReplaced` |
+| `api-key revoke` said "Revoked" though a node that was cut off still accepted the key. | Its help admitted that, so no test asked for more. | It fails, and names the nodes that have not saved the news. | `TestARevocationNamesTheNodesThatMayStillAcceptTheKey` |
+| A drop freed no disk on a quiet node. | Tests looked for the keys, not for the bytes, and under load a flush soon comes. | A dropped space brings on a flush, and a compaction if it is large. | `TestADroppedSpaceGivesItsDiskBackWithoutFurtherWrites` |
 
 ## Found by the simulation
 

@@ -28,17 +28,19 @@ const (
 // reuser is the operator who does that. It makes one change at a time.
 type reuser struct {
 	*workload
-	emails int
-	token  string // that of the latest write, whichever table took it
+	emails   int
+	visitors []*visitor
+	token    string // that of the latest write, whichever table took it
 }
 
 func (l *workload) reuseNames() {
-	r := &reuser{workload: l, emails: oneOf(l.schedule, 3, 12)}
+	r := &reuser{workload: l, emails: oneOf(l.schedule, 3, 5, 12)}
 	l.running++
 	r.createTable(func() {
 		for i, m := range l.machines {
 			l.running++
 			v := &visitor{reuser: r, client: l.newClient(fmt.Sprint("v", i)), home: m, seen: l.view, refresh: oneOf(l.schedule, 100, 100, 5)}
+			r.visitors = append(r.visitors, v)
 			v.loop()
 		}
 		r.next()
@@ -101,7 +103,12 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 		req.Change = &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: trials, Index: index}}
 	}
 	shard, source := oneOf(r.schedule, ranges...).Shard, oneOf(r.schedule, r.view.TableNamed(trials).Ranges...).Shard
-	r.inject(0, oneOf(r.schedule, func() { r.cutOffMajority(shard) }, func() { r.cutOffMajority(shard) }, func() { r.strand(shard, source) }, func() {}))
+	switch n := r.rand.IntN(100); {
+	case n < 45:
+		r.inject(0, func() { r.cutOffMajority(shard) })
+	case n < 80:
+		r.inject(0, func() { r.strand(shard, source) })
+	}
 
 	dropped, eager := false, r.chance(30)
 	begun := func() bool {
@@ -112,13 +119,22 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 		r.change(req, func(call history.Call) *history.Op { return history.Drop(call, trials, index, nil) }, func() {
 			r.stats.Drops++
 			dropped = true
+			r.rush()
 		})
 		r.once(func() bool { return dropped || eager && begun() }, func() {
-			r.after(r.upTo(time.Second), func() {
+			r.after(between(r.schedule, 0, oneOf(r.schedule, 10*time.Millisecond, time.Second)), func() {
 				create(func() { r.once(func() bool { return dropped }, r.next) })
 			})
 		})
 	})
+}
+
+// rush has every visitor make a few calls at once, for what outlives a drop may not do so for long.
+func (r *reuser) rush() {
+	for _, v := range slices.Repeat(r.visitors, 4) {
+		r.running++
+		v.visit(func() { r.running-- })
+	}
 }
 
 // once calls then as soon as it finds that something holds.
@@ -163,8 +179,10 @@ func (w *world) strand(shard, other uint32) {
 	if len(all) == 0 || t == nil || t.term == 0 {
 		return
 	}
-	contact := t.leader().machine
-	m := all[0]
+	contact, m := t.leader().machine, all[0]
+	if m == contact {
+		m = all[len(all)-1]
+	}
 	w.cut(fmt.Sprint(m, " reaches only ", contact), between(w.schedule, time.Second, longest), func(from, to *machine) bool {
 		return (from == m || to == m) && from != contact && to != contact
 	})
@@ -185,10 +203,13 @@ func (v *visitor) loop() {
 		v.running--
 		return
 	}
+	v.visit(func() { v.after(v.upTo(time.Second), v.loop) })
+}
+
+func (v *visitor) visit(next func()) {
 	if p := v.home.process; p != nil && p.host.View().Version > v.seen.Version && v.chance(v.refresh) {
 		v.seen = p.host.View()
 	}
-	next := func() { v.after(v.upTo(time.Second), v.loop) }
 	key, email := fields{"id": v.rand.Int64N(trialKeys)}, fields{"email": fmt.Sprint("e", v.rand.IntN(v.emails))}
 	switch n := v.rand.IntN(100); {
 	case n < 30:

@@ -1440,7 +1440,9 @@ type StatusReply struct {
 	// What is unhealthy and what to do about it, for people. Empty when all is well.
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Advice about things that are not unhealthy yet.
-	Notes         []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
+	Notes []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
+	// The data format that the cluster is at.
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1524,13 @@ func (x *StatusReply) GetNotes() []string {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *StatusReply) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -2066,7 +2075,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\x98\x02\n" +
+	"\rStatusRequest\"\xb0\x02\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -2075,7 +2084,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.ledgerline.v1.ShardStatusR\x06shards\x129\n" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
-	"\x05notes\x18\x0f \x03(\tR\x05notes\"\xdc\x01\n" +
+	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xdc\x01\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +

@@ -263,7 +263,9 @@ type Delta struct {
 	RemovedApiKeys []uint32               `protobuf:"varint,11,rep,packed,name=removed_api_keys,json=removedApiKeys,proto3" json:"removed_api_keys,omitempty"`
 	// Unless empty, the only tables that the caller may know of. Others are left
 	// out with their shards, whether they exist or not.
-	OnlyTables    []string `protobuf:"bytes,12,rep,name=only_tables,json=onlyTables,proto3" json:"only_tables,omitempty"`
+	OnlyTables []string `protobuf:"bytes,12,rep,name=only_tables,json=onlyTables,proto3" json:"only_tables,omitempty"`
+	// The data format that the cluster is at. It only rises.
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Delta) GetOnlyTables() []string {
 		return x.OnlyTables
 	}
 	return nil
+}
+
+func (x *Delta) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // APIKey lets whoever knows its secret use some tables. It never changes, but
@@ -528,8 +537,11 @@ type Node struct {
 	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	// If so many nodes, this one among them, were blank together, its command line
 	// would let them bootstrap a cluster. It is 0 for a node that can only join.
-	Founders uint32     `protobuf:"varint,15,opt,name=founders,proto3" json:"founders,omitempty"`
-	State    Node_State `protobuf:"varint,7,opt,name=state,proto3,enum=ledgerline.v1.Node_State" json:"state,omitempty"`
+	Founders uint32 `protobuf:"varint,15,opt,name=founders,proto3" json:"founders,omitempty"`
+	// The data formats that its program knew when it was last heard.
+	OldestFormat uint32     `protobuf:"varint,20,opt,name=oldest_format,json=oldestFormat,proto3" json:"oldest_format,omitempty"`
+	NewestFormat uint32     `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	State        Node_State `protobuf:"varint,7,opt,name=state,proto3,enum=ledgerline.v1.Node_State" json:"state,omitempty"`
 	// The catalog version at which this object last changed.
 	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,6 +623,20 @@ func (x *Node) GetZone() string {
 func (x *Node) GetFounders() uint32 {
 	if x != nil {
 		return x.Founders
+	}
+	return 0
+}
+
+func (x *Node) GetOldestFormat() uint32 {
+	if x != nil {
+		return x.OldestFormat
+	}
+	return 0
+}
+
+func (x *Node) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
 	}
 	return 0
 }
@@ -1397,7 +1423,7 @@ var File_api_catalog_proto protoreflect.FileDescriptor
 
 const file_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/catalog.proto\x12\rledgerline.v1\"\xc8\x03\n" +
+	"\x11api/catalog.proto\x12\rledgerline.v1\"\xe0\x03\n" +
 	"\x05Delta\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
@@ -1412,7 +1438,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	" \x03(\v2\x15.ledgerline.v1.APIKeyR\aapiKeys\x12(\n" +
 	"\x10removed_api_keys\x18\v \x03(\rR\x0eremovedApiKeys\x12\x1f\n" +
 	"\vonly_tables\x18\f \x03(\tR\n" +
-	"onlyTables\"\x88\x01\n" +
+	"onlyTables\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\x88\x01\n" +
 	"\x06APIKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1427,7 +1454,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
 	"\x05ADMIN\x10\x03\x12\v\n" +
-	"\aMETRICS\x10\x04\"\xb3\x02\n" +
+	"\aMETRICS\x10\x04\"\xfd\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1435,7 +1462,9 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bfounders\x18\x0f \x01(\rR\bfounders\x12/\n" +
+	"\bfounders\x18\x0f \x01(\rR\bfounders\x12#\n" +
+	"\roldest_format\x18\x14 \x01(\rR\foldestFormat\x12#\n" +
+	"\rnewest_format\x18\x15 \x01(\rR\fnewestFormat\x12/\n" +
 	"\x05state\x18\a \x01(\x0e2\x19.ledgerline.v1.Node.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\"9\n" +
 	"\x05State\x12\n" +

@@ -29,6 +29,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.Cluster = m.Cluster
 	r.Since = m.Since
 	r.Version = m.Version
+	r.Format = m.Format
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -154,6 +155,8 @@ func (m *Node) CloneVT() *Node {
 	r.HttpAddress = m.HttpAddress
 	r.Zone = m.Zone
 	r.Founders = m.Founders
+	r.OldestFormat = m.OldestFormat
+	r.NewestFormat = m.NewestFormat
 	r.State = m.State
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -582,6 +585,9 @@ func (this *Delta) EqualVT(that *Delta) bool {
 			return false
 		}
 	}
+	if this.Format != that.Format {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -690,6 +696,12 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Founders != that.Founders {
+		return false
+	}
+	if this.OldestFormat != that.OldestFormat {
+		return false
+	}
+	if this.NewestFormat != that.NewestFormat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1177,6 +1189,13 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Format != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.OnlyTables) > 0 {
 		for iNdEx := len(m.OnlyTables) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OnlyTables[iNdEx])
@@ -1476,6 +1495,20 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.OldestFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestFormat))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Founders != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Founders))
@@ -2318,6 +2351,9 @@ func (m *Delta) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Format != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2405,6 +2441,12 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Founders != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Founders))
+	}
+	if m.OldestFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestFormat))
+	}
+	if m.NewestFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3254,6 +3296,25 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OnlyTables = append(m.OnlyTables, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
+			}
+			m.Format = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3806,6 +3867,44 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Founders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestFormat", wireType)
+			}
+			m.OldestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6175,6 +6274,25 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OnlyTables = append(m.OnlyTables, stringValue)
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
+			}
+			m.Format = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6748,6 +6866,44 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Founders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestFormat", wireType)
+			}
+			m.OldestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestFormat", wireType)
+			}
+			m.NewestFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

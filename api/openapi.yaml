@@ -348,6 +348,7 @@ components:
       properties:
         cluster: {type: string}
         catalog_up: {type: boolean}
+        data_format: {type: integer, description: It rises once every node knows a newer one.}
         problems: {type: array, items: {type: string}, description: Empty when all is well.}
         notes: {type: array, items: {type: string}, description: Advice about things that are not unhealthy yet.}
         traffic: {$ref: "#/components/schemas/Traffic"}
@@ -365,6 +366,7 @@ components:
         zone: {type: string}
         state: {enum: [active, draining, away, replaced]}
         up: {type: boolean}
+        data_format: {type: integer, description: The newest that its program knows.}
         replicas: *integer
         leaders: *integer
         damage_found: *integer

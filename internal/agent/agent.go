@@ -8,12 +8,14 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -42,6 +44,8 @@ type Config struct {
 	Traffic func() *api.Traffic
 	// Damage, if set, says what the node has found wrong with its disk.
 	Damage func() *api.Damage
+	// TooOld is told if the cluster is at a data format that the node does not know. It must stop the node.
+	TooOld func(error)
 	// Expelled, if set, is called once if another store has taken this one's name.
 	Expelled func()
 }
@@ -171,6 +175,10 @@ func (a *agent) hear(reply *wire.Reply) {
 func (a *agent) learn(delta *api.Delta) {
 	view := a.env.View().Apply(delta)
 	if view == a.env.View() {
+		return
+	}
+	if err := version.Of(a.Node).Check(view.Format); err != nil {
+		a.TooOld(fmt.Errorf("this node cannot be part of its cluster: %w", err))
 		return
 	}
 	a.env.SetView(view)

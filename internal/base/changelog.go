@@ -65,7 +65,7 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	read := 0
 	collect := func(stored []byte) {
 		var run wire.Run
-		wire.MustDecode(&run, stored[runHeaderBytes:])
+		wire.MustReread(&run, stored[runHeaderBytes:])
 		for _, e := range run.Effects {
 			if e.Shard == to && e.Version > from {
 				feed.Effects = append(feed.Effects, e.CloneVT())

@@ -29,6 +29,7 @@ package base
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -151,6 +152,8 @@ func (m *machine) Apply(data []byte) any {
 		m.keepTombstone(c.Tombstone.Request, c.Tombstone.Result)
 	case c.DropTombstones:
 		m.dropTombstones()
+	default:
+		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
 	return nil
 }
@@ -238,7 +241,7 @@ func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.S
 	var stored wire.Stored
 	m.space.Scan(append([]byte{recordPrefix}, from...), []byte{recordPrefix + 1}, false, func(key, value []byte) bool {
 		stored.Widths = nil
-		wire.MustDecode(&stored, value)
+		wire.MustReread(&stored, value)
 		return visit(key[1:], &stored)
 	})
 }

@@ -24,7 +24,7 @@ func (l *leader) read(key []byte) *wire.Stored {
 		value = l.space.Get(l.recordKey(key))
 		l.records.Set(key, value)
 	}
-	wire.MustDecode(stored, value)
+	wire.MustReread(stored, value)
 	return stored
 }
 

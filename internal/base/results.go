@@ -85,7 +85,7 @@ func (m *machine) readResult(key []byte) *wire.Result {
 		return nil
 	}
 	result := &wire.Result{}
-	wire.MustDecode(result, bytes.Clone(stored))
+	wire.MustReread(result, bytes.Clone(stored))
 	return result
 }
 

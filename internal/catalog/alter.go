@@ -26,6 +26,11 @@ const (
 // alter decides a change once for each request id, logs the outcome whatever
 // it is, and answers when the change has taken effect.
 func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
+	// What a newer client adds would be ignored here, and in the log it would stop every replica.
+	if err := wire.CheckKnown(req); err != nil {
+		r.Fail(shard.AsError(err))
+		return
+	}
 	if spread := req.GetSpread(); spread != nil {
 		l.confirm(r, func() { l.declareSpread(r, spread) })
 		return

@@ -14,6 +14,7 @@ import (
 type edit struct {
 	from    *topology.View
 	version uint64
+	format  uint32
 	last    *wire.LastIds
 
 	// A nil object has been removed.
@@ -27,7 +28,7 @@ type edit struct {
 
 func newEdit(from *topology.View, last *wire.LastIds) *edit {
 	return &edit{
-		from: from, version: from.Version + 1, last: last,
+		from: from, version: from.Version + 1, format: from.Format, last: last,
 		nodes: map[uint32]*api.Node{}, tables: map[uint32]*api.Table{}, shards: map[uint32]*api.Shard{},
 		apiKeys: map[uint32]*api.APIKey{},
 	}
@@ -66,14 +67,16 @@ func copyOnce[T object[T]](copies map[uint32]T, original T, id uint32) T {
 	return copies[id]
 }
 
-func (e *edit) empty() bool { return len(e.nodes)+len(e.tables)+len(e.shards)+len(e.apiKeys) == 0 }
+func (e *edit) empty() bool {
+	return len(e.nodes)+len(e.tables)+len(e.shards)+len(e.apiKeys) == 0 && e.format == e.from.Format
+}
 
 // delta returns the objects' changes, or nil if there are none.
 func (e *edit) delta() *api.Delta {
 	if e.empty() {
 		return nil
 	}
-	d := &api.Delta{Cluster: e.from.Cluster, Since: e.from.Version, Version: e.version}
+	d := &api.Delta{Cluster: e.from.Cluster, Since: e.from.Version, Version: e.version, Format: e.format}
 	d.Nodes, d.RemovedNodes = list(e.nodes)
 	d.Tables, d.RemovedTables = list(e.tables)
 	d.Shards, d.RemovedShards = list(e.shards)

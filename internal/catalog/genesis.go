@@ -14,7 +14,7 @@ func Genesis(cluster uint64, founders []*api.Node, runs []uint64) *api.Delta {
 	for i, founder := range founders {
 		n := founder.CloneVT()
 		n.Id, n.Version = uint32(i+1), 1
-		d.Nodes = append(d.Nodes, n)
+		d.Nodes, d.Format = append(d.Nodes, n), max(d.Format, n.OldestFormat)
 	}
 	s := &api.Shard{Id: api.CatalogShard, Kind: api.Shard_CATALOG, PreferredLeader: 1, Version: 1}
 	chosen, inZone := map[uint32]bool{}, map[string]int{}

@@ -89,7 +89,7 @@ func (*leader) Foresee(*shard.Request) func(kv.Reader) { return nil }
 func (l *leader) Tick() {
 	l.timers.tick(l.term.Now())
 	l.roll.tick(l.ahead)
-	for _, step := range []func(*edit){l.tendNodes, l.tendMembers, l.rebalance} {
+	for _, step := range []func(*edit){l.tendNodes, l.tendMembers, l.rebalance, l.raiseFormat} {
 		l.change(step)
 	}
 	for _, t := range l.ahead.Tables() {

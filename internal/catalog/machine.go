@@ -84,7 +84,7 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 		options: options, space: space, last: saved.Last, recorded: saved.Outcomes, horizon: saved.Version,
 		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{},
 	}
-	whole := &api.Delta{Cluster: saved.Cluster, Version: saved.Version}
+	whole := &api.Delta{Cluster: saved.Cluster, Version: saved.Version, Format: saved.Format}
 	space.Scan([]byte{outcomeKey}, nil, false, func(key, value []byte) bool {
 		switch key[0] {
 		case outcomeKey:
@@ -110,7 +110,7 @@ func (m *machine) Begin(uint64) {}
 func (m *machine) Follow(shard.Env, *shard.Request) bool { return false }
 
 func (m *machine) State() []byte {
-	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded})
+	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded, Format: m.view.Format})
 }
 
 func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
@@ -183,7 +183,7 @@ func (m *machine) collect(version uint64) *api.Delta {
 	for _, t := range m.touches[first:] {
 		ids[t.kind] = append(ids[t.kind], t.id)
 	}
-	d := &api.Delta{Cluster: m.view.Cluster, Since: version, Version: m.view.Version}
+	d := &api.Delta{Cluster: m.view.Cluster, Since: version, Version: m.view.Version, Format: m.view.Format}
 	d.Nodes, d.RemovedNodes = resolve(ids[nodeKey], m.view.Node)
 	d.Tables, d.RemovedTables = resolve(ids[tableKey], m.view.Table)
 	d.Shards, d.RemovedShards = resolve(ids[shardKey], m.view.Shard)
@@ -216,7 +216,7 @@ type object[T any] interface {
 // decode copies, since what it makes outlives the space's buffers.
 func decode[T any, P interface {
 	*T
-	UnmarshalVTUnsafe([]byte) error
+	wire.Decodable
 }](data []byte) P {
 	m := P(new(T))
 	wire.MustDecode(m, slices.Clone(data))

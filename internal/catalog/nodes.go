@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -28,6 +29,7 @@ func relocate(e *edit, n, to *api.Node) {
 	if !topology.SameSettings(n, to) {
 		n = e.node(n.Id)
 		n.Address, n.HttpAddress, n.Zone, n.Founders = to.Address, to.HttpAddress, to.Zone, to.Founders
+		n.OldestFormat, n.NewestFormat = to.OldestFormat, to.NewestFormat
 	}
 }
 
@@ -46,6 +48,9 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 	n := join.Node
 	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
 		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
+	}
+	if err := version.Of(n).Check(l.ahead.Format); err != nil {
+		return 0, api.Errorf(api.Error_FORBIDDEN, "the cluster's %v", err)
 	}
 	for _, known := range l.ahead.Nodes() {
 		switch {
@@ -69,6 +74,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 	e.last.Node++
 	id := e.last.Node
 	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founders: n.Founders, Version: e.version}
+	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
 	l.roll.admit(id, join.Run)
 	return id, nil
 }

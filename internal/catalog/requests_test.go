@@ -16,3 +16,13 @@ func TestADifferentChangeUnderAUsedIDIsRefused(t *testing.T) {
 	}
 	w.do(create)
 }
+
+func TestAChangeWithAnUnknownFieldNeverReachesTheLog(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createTable("orders", 2))
+	create := w.createIndex(false)
+	create.GetAlter().GetCreateIndex().Definition.ProtoReflect().SetUnknown([]byte{0xC0, 0x3E, 1})
+	if err := w.ask(create).Error; err.GetCode() != api.Error_INVALID {
+		t.Fatalf("it got %v", err)
+	}
+}

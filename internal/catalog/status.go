@@ -16,7 +16,7 @@ func Status(view *topology.View, catalogUp bool, heard map[uint32]Heard) *api.St
 }
 
 func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
-	status := &api.StatusReply{Cluster: view.Cluster, CatalogUp: catalogUp}
+	status := &api.StatusReply{Cluster: view.Cluster, CatalogUp: catalogUp, Format: view.Format}
 	leaders := map[uint32]uint32{}
 	for _, s := range view.Shards() {
 		leader, report := c.leader(s)
@@ -48,7 +48,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 		}
 	}
 	status.Problems = append(problems(view, status), c.dropProblems(view)...)
-	status.Notes = append(notes(view), damageNotes(status)...)
+	status.Notes = slices.Concat(notes(view), damageNotes(status), formatNotes(view))
 	return status
 }
 

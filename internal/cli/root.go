@@ -40,6 +40,7 @@ func rootCommand() *cobra.Command {
 		nodeCommand(),
 		initCommand(),
 		certsCommand(),
+		versionCommand(),
 	)
 	addGroup(root, "Look after a cluster:",
 		statusCommand(),

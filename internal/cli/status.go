@@ -45,7 +45,7 @@ func statusCommand() *cobra.Command {
 
 func (p printer) status(status describe.Status, allShards bool) {
 	up, names := 0, map[uint32]string{}
-	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS"}}
+	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS", "FORMAT"}}
 	for _, n := range status.Nodes {
 		state := "down"
 		if n.Up {
@@ -56,7 +56,7 @@ func (p printer) status(status describe.Status, allShards bool) {
 			state += ", " + n.State
 		}
 		names[n.ID] = n.Name
-		nodes = append(nodes, []any{n.Name, state, cmp.Or(n.Zone, "-"), n.GRPC, n.HTTP, n.Replicas, n.Leaders})
+		nodes = append(nodes, []any{n.Name, state, cmp.Or(n.Zone, "-"), n.GRPC, n.HTTP, n.Replicas, n.Leaders, n.Format})
 	}
 	led := 0
 	var listed []describe.Shard
@@ -69,7 +69,8 @@ func (p printer) status(status describe.Status, allShards bool) {
 			listed = append(listed, shard)
 		}
 	}
-	p.say("Cluster %s: %d of %d nodes are up, and %d of %d shards have a leader.\n", status.Cluster, up, len(status.Nodes), led, len(status.Shards))
+	p.say("Cluster %s: %d of %d nodes are up, and %d of %d shards have a leader. Its data format is %d.\n",
+		status.Cluster, up, len(status.Nodes), led, len(status.Shards), status.Format)
 	p.grid(nodes)
 	if len(status.Indexes) > 0 {
 		p.say("")

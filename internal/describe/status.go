@@ -12,6 +12,7 @@ import (
 type Status struct {
 	Cluster   string   `json:"cluster"`
 	CatalogUp bool     `json:"catalog_up"`
+	Format    uint32   `json:"data_format"`
 	Problems  []string `json:"problems"`
 	Notes     []string `json:"notes,omitzero"`
 	Traffic   Traffic  `json:"traffic"`
@@ -29,6 +30,7 @@ type Node struct {
 	Zone     string  `json:"zone"`
 	State    string  `json:"state"`
 	Up       bool    `json:"up"`
+	Format   uint32  `json:"data_format"`
 	Replicas uint32  `json:"replicas"`
 	Leaders  uint32  `json:"leaders"`
 	Traffic  Traffic `json:"traffic"`
@@ -54,7 +56,7 @@ type Shard struct {
 
 // NewStatus describes the cluster. It takes only names from the view.
 func NewStatus(view *topology.View, status *api.StatusReply) Status {
-	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Problems: status.Problems, Notes: status.Notes}
+	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Format: status.Format, Problems: status.Problems, Notes: status.Notes}
 	shown.Traffic = newTraffic(status.Nodes...)
 	for _, n := range status.Nodes {
 		shown.Nodes = append(shown.Nodes, newNode(n))
@@ -75,7 +77,7 @@ func newNode(status *api.NodeStatus) Node {
 	return Node{
 		ID: n.GetId(), Name: n.GetName(), GRPC: n.GetAddress(), HTTP: n.GetHttpAddress(), Zone: n.GetZone(),
 		State: strings.ToLower(n.GetState().String()), Up: status.Up, Replicas: status.Replicas, Leaders: status.Leaders,
-		Traffic: newTraffic(status), DamageFound: status.Damage.GetFound(), DamagedReplicas: status.Damage.GetReplicas(),
+		Format: n.GetNewestFormat(), Traffic: newTraffic(status), DamageFound: status.Damage.GetFound(), DamagedReplicas: status.Damage.GetReplicas(),
 	}
 }
 

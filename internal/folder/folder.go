@@ -27,10 +27,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/version"
 )
-
-// Format is the version of everything in a folder. A node opens no other.
-const Format = 2
 
 const (
 	identityFile = "identity.json"
@@ -47,7 +45,8 @@ const (
 
 // Identity says whose a folder is. Cluster and Node are 0 while it is blank.
 type Identity struct {
-	Format  int    `json:"format"`
+	// Format is the newest data format that anything in the folder may be in.
+	Format  uint32 `json:"format"`
 	Name    string `json:"name"`
 	Store   uint64 `json:"store,string"`
 	Cluster uint64 `json:"cluster,string"`
@@ -110,8 +109,18 @@ func (f *Folder) Join(cluster uint64, node uint32) error {
 	return f.saveIdentity()
 }
 
-// SaveView durably replaces the copy of the catalog.
+// SaveView durably replaces the copy of the catalog. A new data format goes into
+// the identity first, which is all that an older program reads before it refuses the folder.
 func (f *Folder) SaveView(whole *api.Delta) error {
+	if whole.Format > f.Format {
+		if err := version.Known.Check(whole.Format); err != nil {
+			return fmt.Errorf("the cluster's %w", err)
+		}
+		f.Format = whole.Format
+		if err := f.saveIdentity(); err != nil {
+			return err
+		}
+	}
 	data, err := whole.MarshalVT()
 	if err != nil {
 		return err
@@ -153,18 +162,19 @@ func (f *Folder) load(name string) error {
 	if !f.has(identityFile) && !f.has(identityFile+copySuffix) {
 		return f.create(name)
 	}
-	otherFormat := 0
+	var otherFormat uint32
 	err := f.readEither(identityFile, func(text []byte) bool {
 		f.Identity = Identity{}
 		err := json.Unmarshal(text, &f.Identity)
-		if f.Format != Format {
+		known := version.Known.Check(f.Format) == nil
+		if !known {
 			otherFormat = max(otherFormat, f.Format)
 		}
-		return err == nil && f.Format == Format && f.Checksum == f.sum()
+		return err == nil && known && f.Checksum == f.sum()
 	})
 	switch {
 	case err != nil && otherFormat != 0:
-		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only format %d", otherFormat, Format)
+		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only %v", otherFormat, version.Known)
 	case err != nil:
 		return err
 	case f.Name != name:
@@ -179,7 +189,7 @@ func (f *Folder) create(name string) error {
 	if f.has(logDir) || f.has(dataDir) {
 		return fmt.Errorf("it has data but neither %s nor its copy; %s", identityFile, remedy)
 	}
-	f.Identity = Identity{Format: Format, Name: name, Store: RandomID()}
+	f.Identity = Identity{Format: version.Known.Oldest, Name: name, Store: RandomID()}
 	if err := f.saveIdentity(); err != nil {
 		return err
 	}

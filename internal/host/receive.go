@@ -79,6 +79,11 @@ func (h *Host) Receive(from uint32, data []byte) error {
 	if err := frame.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("frame from node %d: %w", from, err)
 	}
+	for _, e := range frame.Envelopes {
+		if chunk := e.GetSnapshotChunk(); e.Body == nil || chunk != nil && len(chunk.ProtoReflect().GetUnknown()) > 0 {
+			return fmt.Errorf("an envelope from node %d is %w", from, wire.ErrUnknown)
+		}
+	}
 	h.distribute(from, frame.Envelopes)
 	return nil
 }

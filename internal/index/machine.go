@@ -31,6 +31,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 
@@ -138,6 +139,8 @@ func (m *machine) Apply(data []byte) any {
 		m.define(c.Define.CloneVT())
 	case c.Spread != nil:
 		m.widen(c.Spread)
+	case !c.Validated && !c.Lost && !c.Retired:
+		panic(fmt.Errorf("a command of index shard %d is %w", m.id, wire.ErrUnknown))
 	default:
 		m.state.Validated = m.state.Validated || c.Validated
 		m.state.Lost = m.state.Lost || c.Lost

@@ -97,7 +97,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
-				Answered:    n.catalogAnswers.Store,
+				Answered: n.catalogAnswers.Store, TooOld: end,
 				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes, Damage: h.Damage,
 			})
 		},
@@ -144,7 +144,11 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		}
 		return nil
 	})
-	<-ctx.Done()
+	select {
+	case err := <-n.transport.TooOld():
+		end(err)
+	case <-ctx.Done():
+	}
 	n.server.Withdraw()
 	if errors.Is(context.Cause(ctx), context.Canceled) {
 		began := time.Now()

@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/folder"
 	"github.com/ledgerline/ledgerline/internal/server"
 	"github.com/ledgerline/ledgerline/internal/transport"
+	"github.com/ledgerline/ledgerline/internal/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -108,6 +109,7 @@ func (n *node) run(ctx context.Context) error {
 		Node: &api.Node{
 			Id: n.folder.Node, Name: n.Name, Store: n.folder.Store, Zone: n.Zone,
 			Address: grpcPort.advertised, HttpAddress: httpPort.advertised,
+			OldestFormat: version.Known.Oldest, NewestFormat: version.Known.Newest,
 			Founders: n.founders(slices.Contains(n.Peers, grpcPort.advertised)),
 		},
 	}, n.dialer, n.Log)

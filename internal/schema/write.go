@@ -80,6 +80,8 @@ func WriteKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
 	switch {
 	case w == nil:
 		return nil, invalid("the write is empty")
+	case len(w.ProtoReflect().GetUnknown()) > 0:
+		return nil, invalid("the write asks for something that this version of Ledgerline does not know")
 	case len(w.RequestId) > MaxRequestIDBytes:
 		return nil, invalid("request_id is too long: it may have at most %d bytes", MaxRequestIDBytes)
 	case w.Retry && len(w.RequestId) == 0:

@@ -34,6 +34,7 @@ func (w *world) planFaults(within time.Duration) {
 		w.inject(at, oneOf(w.schedule, kinds...))
 	}
 	w.after(between(w.schedule, 0, within), w.keepCopies)
+	w.planUpgrade(within)
 	loss := w.drawLoss()
 	if loss == nil {
 		return

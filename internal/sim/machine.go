@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -62,6 +63,7 @@ type process struct {
 	machine *machine
 	node    uint32
 	run     uint64
+	format  uint32 // the newest that it knows
 	host    *host.Host
 	logs    *raftlog.Store
 	// replicas holds the machine that was last opened for each shard.
@@ -91,7 +93,10 @@ func (m *machine) image() *disk {
 func (m *machine) String() string { return fmt.Sprint("m", m.number) }
 
 func (m *machine) identity() *api.Node {
-	return &api.Node{Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founders: m.founders()}
+	return &api.Node{
+		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founders: m.founders(),
+		OldestFormat: version.Known.Oldest, NewestFormat: m.newestFormat(),
+	}
 }
 
 // boot starts the node, and first has it join if its disk is new.
@@ -148,15 +153,18 @@ func (m *machine) join(run uint64) {
 
 func (m *machine) start(run uint64) {
 	d := m.disk
+	m.upgradeIfRefused()
 	m.note("%s starts as node %d", m, d.node)
 	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[uint32]*watched{}}
+	p.format = m.newestFormat()
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	p.checkDeleted(d)
+	defer p.upgradeIfStopped()
 	p.host = host.New(host.Config{
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
-			return agent.New(env, agent.Config{Node: m.identity(), Run: run, Save: func(view *api.Delta) { d.view = view }})
+			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Save: func(view *api.Delta) { d.view = view }})
 		},
 		Cold:               func() bool { return run%4 == 0 },
 		Fatal:              func(err error) { panic(err) },
@@ -263,6 +271,7 @@ func (p *process) turn() {
 	if p.turnDue = false; !p.alive() || p.now < p.thawAt {
 		return
 	}
+	defer p.upgradeIfStopped()
 	var next time.Duration
 	for turns, worked := 0, true; worked; turns++ {
 		if worked, next = p.host.Step(); turns == maxTurns {
@@ -274,6 +283,7 @@ func (p *process) turn() {
 		p.after(at-p.now, p.wake)
 	}
 	if view := p.host.View(); view.Version > p.view.Version {
+		p.watchFormat(view)
 		p.view = view
 	}
 	if !p.syncDue {

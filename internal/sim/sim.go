@@ -59,7 +59,7 @@ type Stats struct {
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds, Rebuilds       int
 	Compared, Differences, Fives         int
-	Drops                                int
+	Drops, Upgrades, TooOld              int
 	Random                               RandomStats
 }
 
@@ -70,7 +70,7 @@ func (s *Stats) Add(t Stats) {
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
-		s.Drops + t.Drops,
+		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Random.plus(t.Random),
 	}
 }
@@ -90,6 +90,8 @@ type world struct {
 	// view is the newest that any node has.
 	view   *topology.View
 	truths map[uint32]*truth // by shard
+
+	releases map[uint64]*release // by store
 
 	operator *client
 	// altering counts the changes to the catalog that are under way. The rest are in version altered.
@@ -143,6 +145,8 @@ type settings struct {
 	// A grown cluster had one founder.
 	grown        bool
 	courierAbove int
+	// An upgrading cluster gets the next release, node by node.
+	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
 	checks replica.CheckOptions
 	// With a short retention, results expire and tombstones are dropped while tries are held up.
@@ -153,7 +157,7 @@ type settings struct {
 // Run plays the schedule of a seed.
 func Run(seed uint64, story Story) (result Result) {
 	s := newSchedule(seed, story)
-	w := &world{schedule: s, homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, settings: settings{
+	w := &world{schedule: s, homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
 		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
@@ -171,6 +175,7 @@ func Run(seed uint64, story Story) (result Result) {
 		detoured:           oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
 		maxTombstones:      oneOf[uint64](s, 0, 2),
+		upgrading:          s.chance(20),
 		succession:         s.chance(8),
 		checks:             replica.CheckOptions{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 		grown:              s.chance(15),

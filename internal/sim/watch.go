@@ -104,6 +104,7 @@ func (w *watched) State() []byte {
 }
 
 func (w *watched) Apply(command []byte) any {
+	plain := w.readable(command)
 	w.digest = w.digest*31 + xxhash.Sum64(command)
 	t := w.truth
 	first := w.commands == uint64(len(t.digests))
@@ -113,7 +114,7 @@ func (w *watched) Apply(command []byte) any {
 		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
 	}
 	w.commands++
-	result := w.Machine.Apply(command)
+	result := w.Machine.Apply(plain)
 	if commit, ok := result.(*wire.Commit); ok && first {
 		w.noteCommit(commit)
 	}

@@ -17,6 +17,8 @@ import (
 type View struct {
 	Cluster uint64
 	Version uint64
+	// Format is the data format that the cluster is at. See package version.
+	Format uint32
 	// OnlyTables, unless empty, names the tables that a client's API key has a
 	// right on. Its copy says nothing of any other.
 	OnlyTables []string
@@ -43,6 +45,7 @@ func (v *View) Apply(d *api.Delta) *View {
 	next := &View{
 		Cluster: d.Cluster,
 		Version: d.Version,
+		Format:  d.Format,
 
 		OnlyTables: d.OnlyTables,
 
@@ -65,7 +68,7 @@ func (v *View) Apply(d *api.Delta) *View {
 // Whole returns the delta that makes v from nothing.
 func (v *View) Whole() *api.Delta {
 	return &api.Delta{
-		Cluster: v.Cluster, Version: v.Version, OnlyTables: v.OnlyTables,
+		Cluster: v.Cluster, Version: v.Version, Format: v.Format, OnlyTables: v.OnlyTables,
 		Nodes: v.Nodes(), Tables: v.Tables(), Shards: v.Shards(), ApiKeys: v.APIKeys(),
 	}
 }
@@ -130,9 +133,10 @@ func (v *View) Tables() []*api.Table { return sorted(v.tables) }
 // Shards returns all shards, by id.
 func (v *View) Shards() []*api.Shard { return sorted(v.shards) }
 
-// SameSettings reports whether two accounts of a node agree in all that its command line decides. Either may be nil.
+// SameSettings reports whether two accounts of a node agree in all that its command line and its program decide. Either may be nil.
 func SameSettings(a, b *api.Node) bool {
-	return a.GetAddress() == b.GetAddress() && a.GetHttpAddress() == b.GetHttpAddress() && a.GetZone() == b.GetZone() && a.GetFounders() == b.GetFounders()
+	return a.GetAddress() == b.GetAddress() && a.GetHttpAddress() == b.GetHttpAddress() && a.GetZone() == b.GetZone() && a.GetFounders() == b.GetFounders() &&
+		a.GetOldestFormat() == b.GetOldestFormat() && a.GetNewestFormat() == b.GetNewestFormat()
 }
 
 // IndexNamed returns the newest build that has a name, or nil. It may be one that is being dropped.

@@ -32,14 +32,17 @@ func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
 		t.noteConflict(from)
 	}
 	c := t.newConnection(life, hangUp, conn)
-	if !t.accepts(&hello) {
-		return conn.SendGreeting(&wire.Welcome{Identity: t.Identity()})
+	accepted := t.accepts(&hello)
+	incompatible := t.checkFormats(hello.From, hello.Format)
+	welcome := &wire.Welcome{Identity: t.Identity(), Accepted: accepted && incompatible == nil, Format: t.clusterFormat()}
+	if !welcome.Accepted {
+		return errors.Join(incompatible, conn.SendGreeting(welcome))
 	}
 	p := t.peer(hello.From.Node.Id)
 	p.offered.Store(c)
 	defer p.offered.CompareAndSwap(c, nil)
 	p.learn(hello.From.Node)
-	if err := errors.Join(conn.SendGreeting(&wire.Welcome{Identity: t.Identity(), Accepted: true}), raw.SetDeadline(time.Time{})); err != nil {
+	if err := errors.Join(conn.SendGreeting(welcome), raw.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
 	wait, err := t.poller.Serve(conn.Socket(), p.receiver(c))

@@ -152,11 +152,14 @@ func (p *peer) dial() (_ *connection, err error) {
 // greet makes sure that the store at the other end is the one that was meant.
 func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
 	self := p.t.Identity()
-	if err := conn.SendGreeting(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store}); err != nil {
+	if err := conn.SendGreeting(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store, Format: p.t.clusterFormat()}); err != nil {
 		return err
 	}
 	var welcome wire.Welcome
 	if err := conn.ReceiveGreeting(&welcome); err != nil {
+		return err
+	}
+	if err := p.t.checkFormats(welcome.Identity, welcome.Format); err != nil {
 		return err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()

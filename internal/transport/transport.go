@@ -49,6 +49,7 @@ type Transport struct {
 	host      Host
 	ready     chan struct{}
 	conflicts chan *wire.Identity
+	tooOld    chan error
 	// numbers orders the connections.
 	numbers   atomic.Uint64
 	peers     sync.Map // node id to *peer
@@ -68,6 +69,7 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 	}
 	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: crew.New(), ready: make(chan struct{}), conflicts: make(chan *wire.Identity, 1)}
 	t.refused = func(net.Addr, error) {}
+	t.tooOld = make(chan error, 1)
 	t.self.Store(self)
 	return t, nil
 }

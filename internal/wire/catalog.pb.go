@@ -744,6 +744,7 @@ type CatalogState struct {
 	Last    *LastIds               `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	// How many outcomes were ever recorded.
 	Outcomes      uint64 `protobuf:"varint,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +803,13 @@ func (x *CatalogState) GetLast() *LastIds {
 func (x *CatalogState) GetOutcomes() uint64 {
 	if x != nil {
 		return x.Outcomes
+	}
+	return 0
+}
+
+func (x *CatalogState) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -866,12 +874,13 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\rR\x05table\x12\x14\n" +
 	"\x05build\x18\x05 \x01(\rR\x05build\x12 \n" +
 	"\vfingerprint\x18\n" +
-	" \x01(\x06R\vfingerprint\"\x8c\x01\n" +
+	" \x01(\x06R\vfingerprint\"\xa4\x01\n" +
 	"\fCatalogState\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
 	"\x04last\x18\x03 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x12\x1a\n" +
-	"\boutcomes\x18\x04 \x01(\x04R\boutcomesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\boutcomes\x18\x04 \x01(\x04R\boutcomes\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06formatB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_catalog_proto_rawDescOnce sync.Once

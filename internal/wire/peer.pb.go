@@ -213,9 +213,11 @@ type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Identity              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The name, id and store that the caller expects to find.
-	Name          string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
-	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	Store         uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
+	Name  string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
+	Node  uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Store uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
+	// The data format that the caller knows its cluster to be at. Those that it can read are in `from`.
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,11 +280,20 @@ func (x *Hello) GetStore() uint64 {
 	return 0
 }
 
+func (x *Hello) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // Welcome answers a Hello. Frames follow only if it is accepted.
 type Welcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Accepted      bool                   `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Accepted bool                   `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// As in Hello.
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +340,13 @@ func (x *Welcome) GetAccepted() bool {
 		return x.Accepted
 	}
 	return false
+}
+
+func (x *Welcome) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Inspection is what a node would tell the catalog of its replicas.
@@ -468,15 +486,17 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06wanted\x18\x02 \x03(\rR\x06wanted\"q\n" +
 	"\rDiscoverReply\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12)\n" +
-	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"t\n" +
+	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\x8c\x01\n" +
 	"\x05Hello\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x12\n" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\x06R\x05store\"\\\n" +
+	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"t\n" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\bR\baccepted\"\xc1\x01\n" +
+	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xc1\x01\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +

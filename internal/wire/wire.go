@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // LeaseTime is how long the lease in a Feed lasts, from when its Fetch was sent.
@@ -31,8 +33,24 @@ func Append(dst []byte, m Message) []byte {
 }
 
 // MustDecode reads a message that this program wrote and a checksum has since
-// guarded, so failure is a bug. The message points into data.
-func MustDecode(m interface{ UnmarshalVTUnsafe([]byte) error }, data []byte) {
+// guarded, so failure is a bug. It panics with ErrUnknown if a newer program has
+// put more into it. The message points into data.
+func MustDecode(m Decodable, data []byte) {
+	MustReread(m, data)
+	if err := layoutOf(m).check(data); err != nil {
+		panic(fmt.Errorf("stopping, since %w; upgrade this node", err))
+	}
+}
+
+// Decodable is any generated message.
+type Decodable interface {
+	proto.Message
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// MustReread is MustDecode without the look for what is unknown. It is for the
+// rows that every request reads, which were put there by commands that had that look.
+func MustReread(m Decodable, data []byte) {
 	if err := m.UnmarshalVTUnsafe(data); err != nil {
 		panic(fmt.Sprintf("stored %T does not decode: %v", m, err))
 	}

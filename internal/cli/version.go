@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/version"
+)
+
+func versionCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "version",
+		Short: "Show this program's version, commit and data format",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		b := version.This()
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(b)
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "ledgerline %s\ncommit %s\ndata format %d (the oldest that it reads is %d)\n", b.Version, b.Commit, b.Format, b.OldestFormat)
+		return err
+	}
+	return cmd
+}

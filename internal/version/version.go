@@ -1,0 +1,86 @@
+// Package version says which program this is, and which data formats it knows.
+//
+// A data format is one number for all that nodes store or send to each other:
+// commands, state, snapshots, files and envelopes. A cluster is at one format,
+// which the catalog keeps and raises only once every node has said that it knows a
+// newer one. A program refuses to run in a cluster whose format it does not know.
+//
+// To change any of those things:
+//
+//  1. Add a format to the list below, and make it the newest.
+//  2. Read both the old form and the new.
+//  3. Write the new form only where the node's view has Format at or above that
+//     number. A leader decides so before it proposes; Apply never looks at the view.
+//     A node's own files change only once it has saved such a view.
+//
+// The code for an old form can go when a release raises the oldest format past it.
+package version
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// The data formats. Format 1 was never released, and nothing reads it.
+const (
+	// FirstFormat is that of the first release.
+	FirstFormat = 2 + iota
+)
+
+// Formats is a range of data formats, with both ends included.
+type Formats struct{ Oldest, Newest uint32 }
+
+// Known is the formats that this program can read and write.
+var Known = Formats{Oldest: FirstFormat, Newest: FirstFormat}
+
+// Of returns the formats that a node has said that it knows.
+func Of(n *api.Node) Formats { return Formats{n.GetOldestFormat(), n.GetNewestFormat()} }
+
+func (f Formats) String() string {
+	if f.Oldest == f.Newest {
+		return fmt.Sprint("format ", f.Newest)
+	}
+	return fmt.Sprintf("formats %d to %d", f.Oldest, f.Newest)
+}
+
+// Check says what to do if a program that knows f is given data of another format.
+func (f Formats) Check(format uint32) error {
+	switch {
+	case format > f.Newest:
+		return fmt.Errorf("data format %d is too new for a Ledgerline that knows %v; upgrade the node", format, f)
+	case format < f.Oldest:
+		return fmt.Errorf("data format %d is too old for a Ledgerline that knows %v; upgrade by way of a release that knows both", format, f)
+	}
+	return nil
+}
+
+// Build says what this program was built from.
+type Build struct {
+	Version      string `json:"version"`
+	Commit       string `json:"commit"`
+	OldestFormat uint32 `json:"oldest_data_format"`
+	Format       uint32 `json:"data_format"`
+}
+
+// This describes this program by what the go command recorded in it.
+func This() Build {
+	b := Build{Version: "(devel)", Commit: "unknown", OldestFormat: Known.Oldest, Format: Known.Newest}
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return b
+	}
+	b.Version = info.Main.Version
+	modified := false
+	for _, s := range info.Settings {
+		if s.Key == "vcs.revision" {
+			b.Commit = s.Value
+		}
+		modified = modified || s.Key == "vcs.modified" && s.Value == "true"
+	}
+	if modified {
+		b.Commit += " (modified)"
+	}
+	return b
+}

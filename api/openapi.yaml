@@ -91,6 +91,7 @@ paths:
     delete:
       operationId: dropTable
       summary: Drop a table, with its records and indexes
+      description: Waits for every shard, or says with outcome_unknown for which. A body may give a request_id.
       responses: &done
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: *error
@@ -254,6 +255,8 @@ components:
         key: &fields {type: array, minItems: 1, maxItems: 8, uniqueItems: true, items: &field {$ref: "#/components/schemas/FieldName"}}
         shards: &shards {$ref: "#/components/schemas/Shards"}
         replicas: &replicas {enum: [3, 5], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
+        request_id: *request_id
+        retry: *retry
         timeout_ms: *count
       examples:
         - {key: [id], shards: 4}
@@ -272,6 +275,8 @@ components:
           no_spreading: *flag
           check_on_read: *flag
           shards: *shards
+        request_id: *request_id
+        retry: *retry
         timeout_ms: *count
       examples:
         - {partition: [merchant_id], sort: [created_at], where: {status: open}, include: [total], shards: 4}

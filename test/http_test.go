@@ -52,6 +52,15 @@ func httpTables(c curl) {
 		c.ok("POST tables/put", `{"record": {"id": %d}}`, i)
 	}
 	c.equal(fmt.Sprint(len(c.pages("POST tables/scan", `"limit": 10`)[0])), "3")
+
+	// A late try of a drop leaves the next table alone.
+	for range 2 {
+		c.ok("DELETE tables", `{"request_id": "drop"}`)
+		c.ok("PUT tables", `{"key": ["id"], "shards": 1}`)
+		c.ok("POST tables/put", `{"record": {"id": 1}}`)
+	}
+	c.ok("DELETE tables", `{"request_id": "drop", "retry": true}`)
+	c.ok("POST tables/get", `{"key": {"id": 1}}`)
 }
 
 func httpRecords(c curl) {

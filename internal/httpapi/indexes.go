@@ -8,7 +8,7 @@ import (
 )
 
 type indexBody struct {
-	common
+	change
 	describe.Definition
 }
 
@@ -30,7 +30,7 @@ func (s server) createIndex(ctx context.Context, t target, b indexBody) (describ
 		Partition: b.Partition, Sort: b.Sort, Where: b.Where, Include: b.Include, Shards: shards,
 		Unique: b.Unique, CaseInsensitive: b.CaseInsensitive, NoSpreading: b.NoSpreading, CheckOnRead: b.CheckOnRead,
 	}}
-	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+	if _, err := s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
 		return describe.Index{}, err
 	}
 	return created(s.getIndex(ctx, t, b.common))
@@ -64,8 +64,8 @@ func (s server) listIndexes(ctx context.Context, t target, _ common) (reply inde
 	return reply, nil
 }
 
-func (s server) dropIndex(ctx context.Context, t target, _ common) (done, error) {
-	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: t.indexName()}})
+func (s server) dropIndex(ctx context.Context, t target, b change) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_DropIndex{DropIndex: t.indexName()}})
 }
 
 func (s server) pauseBuild(ctx context.Context, t target, _ common) (done, error) {

@@ -11,8 +11,24 @@ import (
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
 
-type tableBody struct {
+// change is part of the body of a creation, and all of that of a drop.
+type change struct {
 	common
+	RequestID string `json:"request_id"`
+	// Retry is taken so that callers can treat a change as they do a write. The id is all that the catalog needs.
+	Retry bool `json:"retry"`
+}
+
+// id returns the catalog's request id, or 0 to have one drawn.
+func (c change) id() uint64 {
+	if c.RequestID == "" {
+		return 0
+	}
+	return max(schema.Hash([]byte(c.RequestID)), 1)
+}
+
+type tableBody struct {
+	change
 	Key      []string `json:"key"`
 	Shards   *uint32  `json:"shards"`
 	Replicas *uint32  `json:"replicas"`
@@ -37,7 +53,7 @@ func (s server) createTable(ctx context.Context, t target, b tableBody) (describ
 		}
 		create.Replicas = *b.Replicas
 	}
-	if _, err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
+	if _, err := s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
 		return describe.Table{}, err
 	}
 	return created(s.getTable(ctx, t, b.common))
@@ -54,8 +70,8 @@ func shardCount(given *uint32) (uint32, error) {
 	return *given, nil
 }
 
-func (s server) dropTable(ctx context.Context, t target, _ common) (done, error) {
-	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.table}})
+func (s server) dropTable(ctx context.Context, t target, b change) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_DropTable{DropTable: t.table}})
 }
 
 func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) {

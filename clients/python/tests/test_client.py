@@ -27,7 +27,7 @@ def losing_replies(count: int) -> Iterator[str]:
         def do_POST(self) -> None:
             nonlocal count
             node = http.client.HTTPConnection(ADDRESSES[0])
-            node.request("POST", self.path, self.rfile.read(int(self.headers["Content-Length"])))
+            node.request(self.command, self.path, self.rfile.read(int(self.headers["Content-Length"])))
             response = node.getresponse()
             body = response.read()
             node.close()
@@ -36,6 +36,8 @@ def losing_replies(count: int) -> Iterator[str]:
                 self.send_response_only(response.status)
                 self.end_headers()
                 self.wfile.write(body)
+
+        do_DELETE = do_POST
 
     with http.server.HTTPServer(("127.0.0.1", 0), Handler) as proxy:
         threading.Thread(target=proxy.serve_forever).start()
@@ -110,6 +112,11 @@ class ClientTest(unittest.TestCase):
         with losing_replies(2) as proxy:
             written = self.connect(proxy).table(self.name).put({"id": 1}, if_absent=True)
         self.assertEqual(self.table.get({"id": 1}).version, written.version)
+
+    def test_a_drop_whose_reply_is_lost_is_not_a_second_drop(self) -> None:
+        with losing_replies(1) as proxy:
+            self.connect(proxy).table(self.name).drop()
+        self.table.create(["id"], shards=1)
 
     def test_an_unknown_outcome_can_be_settled(self) -> None:
         with losing_replies(10**6) as proxy, self.assertRaises(ledgerline.OutcomeUnknown) as raised:

@@ -85,6 +85,8 @@ class Client:
         alters = method in ("PUT", "DELETE")
         timeout = max(self.timeout, _ALTER_SECONDS) if alters else self.timeout
         given = {name: value for name, value in body.items() if value is not None}
+        if alters:  # So that a late try cannot drop what has since been given the name.
+            given["request_id"] = _new_request_id()
         return dict(self._transport.call(method, path, given, timeout, writes=writes or alters))
 
 
@@ -122,6 +124,7 @@ class Table:
         self._client._call("PUT", self._path, key=key, shards=shards, replicas=replicas)
 
     def drop(self) -> None:
+        """Returns once no shard serves it. OutcomeUnknown names the shards that it waits for; it then ends unaided."""
         self._client._call("DELETE", self._path)
 
     def index(self, name: str) -> Index:

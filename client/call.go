@@ -18,7 +18,7 @@ const (
 	// maxRequestBytes keeps one request from breaking the connection that all share.
 	maxRequestBytes = 2 << 20
 	// maxDuration keeps every try of a write well within the ten minutes for
-	// which a shard remembers its result.
+	// which a shard can always answer it. Safety does not rest on that.
 	maxDuration = 3 * time.Minute
 	// maxMargin is how much sooner than the caller a shard gives up, so that its
 	// reason arrives in time, also from a busy node. A short call spares a fifth.

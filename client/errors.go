@@ -36,7 +36,7 @@ var (
 	// ErrUnavailable means that the cluster could not answer in time.
 	ErrUnavailable error = &api.Error{Code: api.Error_UNAVAILABLE}
 	// ErrOutcomeUnknown means that a write may or may not take effect. To find
-	// out, send it again within ten minutes, with its request id and as a retry.
+	// out, send it again soon, with its request id and as a retry.
 	ErrOutcomeUnknown error = &api.Error{Code: api.Error_OUTCOME_UNKNOWN}
 )
 

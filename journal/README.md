@@ -39,6 +39,8 @@ machines, and each file says how far to trust its own.
 - [client-failover](client-failover.md): the client judges nodes, not requests.
 - [detours](detours.md): a caller that cannot reach a leader goes round, and the leader stays.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
+- [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
+- [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.
 
 **Testing**
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.

@@ -23,6 +23,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | The Python client sent a drop again as a new request. It could fail with `not_found` though it had succeeded, or drop a table that had since been given the name. Found by reading. | Only the Go client's changes had ids, and only those were tested for late tries. | Changes by HTTP take a `request_id`, and the client sends one. | `TestHTTP`, `test_a_drop_whose_reply_is_lost_is_not_a_second_drop` |
 | `api-key revoke` said "Revoked" though a node that was cut off still accepted the key. | Its help admitted that, so no test asked for more. | It fails, and names the nodes that have not saved the news. | `TestARevocationNamesTheNodesThatMayStillAcceptTheKey` |
 | A drop freed no disk on a quiet node. | Tests looked for the keys, not for the bytes, and under load a flush soon comes. | A dropped space brings on a flush, and a compaction if it is large. | `TestADroppedSpaceGivesItsDiskBackWithoutFurtherWrites` |
+| After `fork`, processes that shared a Python client read each other's replies, and a lock held at the fork hung the child. | The tests had one process and one thread. | Each process has its own connections and locks. | `test_sharing.py`, which draws threads, forks and interrupts at random |
+| A different write under a used request id was acknowledged and not made. The catalog did the same with changes. | Every workload drew a new id for each write, and the checker took all that shared an id for one write. | A fingerprint beside each result ([late tries](late-tries.md)). | `TestADifferentWriteUnderAUsedIDIsRefused`; the simulation and chaos reuse ids; `reused-id-acknowledged` |
+| A try that was held up for longer than results are kept took effect again. | No fault lasted ten minutes, and the retention could not be shortened. | Tombstones, and timestamped ids ([late tries](late-tries.md)). | `TestNoTryTakesEffectAfterARetryWasAnswered`; schedules with a short retention; `retry-leaves-no-tombstone`, `late-retry-not-refused`, `dropped-tombstone-forgotten` |
+| Replicas skipped what they did not know of a command, and nodes never compared versions. | Every test ran one program. | They stop, and the cluster has a data format ([data formats](data-formats.md)). | `TestTheFormatRisesWithTheLastNodeAndShutsOlderProgramsOut`; schedules that upgrade and roll back; `unknown-field-skipped`, `format-rises-early` |
 
 ## Found by the simulation
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -153,4 +154,12 @@ func TestANodeShowsNoTermForAReplicaThatItDoesNotHave(t *testing.T) {
 	s.keeper.ViewSaved(without)
 	s.settle()
 	s.shows(1, 0)
+}
+
+func TestAFrameWithAnUnknownEnvelopeIsRefused(t *testing.T) {
+	e := &wire.Envelope{ToShard: ownShard}
+	e.ProtoReflect().SetUnknown([]byte{0xC2, 0x3E, 0}) // An empty message in field 1000.
+	if err := newSite(t).Receive(2, appendEnvelope(nil, e)); !errors.Is(err, wire.ErrUnknown) {
+		t.Errorf("got %v", err)
+	}
 }

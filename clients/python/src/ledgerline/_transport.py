@@ -13,7 +13,7 @@ from . import _json
 from ._errors import Error, Forbidden, NotCurrent, OutcomeUnknown, Unauthenticated, Unavailable, from_reply
 from ._process import PerProcess
 
-# All tries of a write fall well within the ten minutes for which its result is kept.
+# All tries of a write fall well within the ten minutes for which a shard can always answer them.
 _MAX_SECONDS = 180.0
 # A frozen node may use up only this share of a call's time.
 _SHARE_OF_ONE_TRY = 1 / 3

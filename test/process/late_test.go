@@ -1,0 +1,44 @@
+package process
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"regexp"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/local/localtest"
+)
+
+func TestTriesThatComeAfterTheirResultsHaveExpiredUndoNothing(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return []string{"--request-retention", "2s"} }})
+	fill(t, connect(t, cluster), "t", 0)
+	url := "http://" + cluster.Nodes()[0].HTTP
+	send := func(op string, want int, format string, args ...any) {
+		t.Helper()
+		if code, text := request(http.DefaultClient, http.MethodPost, url+"/v1/tables/t/"+op, fmt.Sprintf(format, args...)); code != want {
+			t.Fatalf("%s: want %d, got %d: %s", op, want, code, text)
+		}
+	}
+	kept := func() bool {
+		_, metrics := request(http.DefaultClient, http.MethodGet, url+"/metrics", "")
+		return regexp.MustCompile(`ledgerline_request_ids\S* [1-9]`).MatchString(metrics)
+	}
+	const put = `{"record": {"id": %d}, "request_id": %q, "retry": %t}`
+	timestamped := hex.EncodeToString(client.NewRequestID())
+	send("put", http.StatusOK, put, 1, "mine", true)
+	send("put", http.StatusOK, put, 2, timestamped, false)
+	for id := 1; id <= 2; id++ {
+		send("delete", http.StatusOK, `{"key": {"id": %d}}`, id)
+	}
+	eventually(t, "results", kept)
+	eventually(t, "their expiry", func() bool { return !kept() })
+
+	send("put", http.StatusOK, put, 1, "mine", false)
+	send("put", http.StatusGatewayTimeout, put, 2, timestamped, true)
+	for id := 1; id <= 2; id++ {
+		send("get", http.StatusNotFound, `{"key": {"id": %d}}`, id)
+	}
+}

@@ -1803,7 +1803,7 @@ type ShardStatus struct {
 	// The voters that are alive and keeping up.
 	HealthyReplicas uint32       `protobuf:"varint,3,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
 	Consistency     *Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	// The nodes that its replicas wait for at the restart gate.
+	// The nodes that its replicas wait for, to rejoin after a restart.
 	WaitingFor    []uint32 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1875,8 +1875,9 @@ func (x *ShardStatus) GetWaitingFor() []uint32 {
 }
 
 type GiveUpRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of a node that answers, only the damaged replicas that cannot rejoin are given up.
+	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1911,23 +1912,97 @@ func (*GiveUpRequest) Descriptor() ([]byte, []int) {
 	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *GiveUpRequest) GetNode() string {
+func (x *GiveUpRequest) GetNodes() []string {
 	if x != nil {
-		return x.Node
+		return x.Nodes
+	}
+	return nil
+}
+
+// Risk says what giving up may cost one table or index. The catalog has neither name.
+type Risk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Index string                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The shards that lose their majority, and with it any writes that had reached only that.
+	MinorityLeft []uint32 `protobuf:"varint,3,rep,packed,name=minority_left,json=minorityLeft,proto3" json:"minority_left,omitempty"`
+	// The shards that have no other copy. Those of a table are not given up unless it is being dropped.
+	NoneLeft      []uint32 `protobuf:"varint,4,rep,packed,name=none_left,json=noneLeft,proto3" json:"none_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Risk) Reset() {
+	*x = Risk{}
+	mi := &file_api_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Risk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Risk) ProtoMessage() {}
+
+func (x *Risk) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Risk.ProtoReflect.Descriptor instead.
+func (*Risk) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Risk) GetTable() string {
+	if x != nil {
+		return x.Table
 	}
 	return ""
 }
 
+func (x *Risk) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *Risk) GetMinorityLeft() []uint32 {
+	if x != nil {
+		return x.MinorityLeft
+	}
+	return nil
+}
+
+func (x *Risk) GetNoneLeft() []uint32 {
+	if x != nil {
+		return x.NoneLeft
+	}
+	return nil
+}
+
 type GiveUpReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodesTold     uint32                 `protobuf:"varint,1,opt,name=nodes_told,json=nodesTold,proto3" json:"nodes_told,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodesTold uint32                 `protobuf:"varint,1,opt,name=nodes_told,json=nodesTold,proto3" json:"nodes_told,omitempty"`
+	Risks     []*Risk                `protobuf:"bytes,2,rep,name=risks,proto3" json:"risks,omitempty"`
+	// The catalog has recorded it. If not, it is still down, and only its own replicas have been told.
+	Recorded      bool `protobuf:"varint,3,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2014,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2027,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -1960,6 +2035,20 @@ func (x *GiveUpReply) GetNodesTold() uint32 {
 		return x.NodesTold
 	}
 	return 0
+}
+
+func (x *GiveUpReply) GetRisks() []*Risk {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
+}
+
+func (x *GiveUpReply) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -2112,12 +2201,19 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x10healthy_replicas\x18\x03 \x01(\rR\x0fhealthyReplicas\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\rR\n" +
-	"waitingFor\"#\n" +
-	"\rGiveUpRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\",\n" +
+	"waitingFor\"%\n" +
+	"\rGiveUpRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"t\n" +
+	"\x04Risk\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\tR\x05index\x12#\n" +
+	"\rminority_left\x18\x03 \x03(\rR\fminorityLeft\x12\x1b\n" +
+	"\tnone_left\x18\x04 \x03(\rR\bnoneLeft\"s\n" +
 	"\vGiveUpReply\x12\x1d\n" +
 	"\n" +
-	"nodes_told\x18\x01 \x01(\rR\tnodesTold2\xfe\x04\n" +
+	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
+	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xfe\x04\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -2142,7 +2238,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -2170,17 +2266,18 @@ var file_api_admin_proto_goTypes = []any{
 	(*Latency)(nil),              // 23: ledgerline.v1.Latency
 	(*ShardStatus)(nil),          // 24: ledgerline.v1.ShardStatus
 	(*GiveUpRequest)(nil),        // 25: ledgerline.v1.GiveUpRequest
-	(*GiveUpReply)(nil),          // 26: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 27: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),      // 28: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 29: ledgerline.v1.Index
-	(*Spread)(nil),               // 30: ledgerline.v1.Spread
-	(*Node)(nil),                 // 31: ledgerline.v1.Node
-	(*Shard)(nil),                // 32: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 33: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 35: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 36: ledgerline.v1.CheckReplicasReply
+	(*Risk)(nil),                 // 26: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 27: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 28: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),      // 29: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 30: ledgerline.v1.Index
+	(*Spread)(nil),               // 31: ledgerline.v1.Spread
+	(*Node)(nil),                 // 32: ledgerline.v1.Node
+	(*Shard)(nil),                // 33: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 34: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 36: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 37: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -2190,48 +2287,49 @@ var file_api_admin_proto_depIdxs = []int32{
 	6,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
 	7,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
 	4,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	27, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	28, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	6,  // 8: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	28, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	29, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
 	6,  // 10: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	29, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	30, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	30, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	31, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
 	12, // 13: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
 	0,  // 14: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
 	17, // 15: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
 	20, // 16: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
 	24, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	9,  // 18: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	31, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	32, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
 	22, // 20: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
 	21, // 21: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
 	23, // 22: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
 	23, // 23: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	32, // 24: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	33, // 25: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	1,  // 26: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 27: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	6,  // 28: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	10, // 29: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	34, // 30: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	18, // 31: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	25, // 32: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	13, // 33: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	15, // 34: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	35, // 35: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	8,  // 36: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	9,  // 37: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	11, // 38: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	36, // 39: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	19, // 40: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	26, // 41: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	14, // 42: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	16, // 43: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	33, // 24: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	34, // 25: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	26, // 26: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 27: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 28: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	6,  // 29: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	10, // 30: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	35, // 31: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	18, // 32: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	25, // 33: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	13, // 34: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	15, // 35: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	36, // 36: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	8,  // 37: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	9,  // 38: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	11, // 39: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	37, // 40: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	19, // 41: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	27, // 42: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	14, // 43: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	16, // 44: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	36, // [36:45] is the sub-list for method output_type
+	27, // [27:36] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2262,7 +2360,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

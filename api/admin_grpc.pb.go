@@ -47,8 +47,8 @@ type AdminClient interface {
 	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasReply, error)
 	// Status falls back on asking the nodes themselves while the catalog is down.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error)
-	// GiveUp tells every reachable node to stop waiting for a node that is lost
-	// for good. The operator accepts that its writes may be lost with it.
+	// GiveUp declares nodes lost for good, so that their shards go on with the copies that
+	// are left, even if that is one. The operator accepts that writes may be lost with them.
 	GiveUp(ctx context.Context, in *GiveUpRequest, opts ...grpc.CallOption) (*GiveUpReply, error)
 	// Revoke gives every reachable node a list of revoked certificates. It works
 	// while the catalog is down, and the other nodes get the list when they return.
@@ -172,8 +172,8 @@ type AdminServer interface {
 	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasReply, error)
 	// Status falls back on asking the nodes themselves while the catalog is down.
 	Status(context.Context, *StatusRequest) (*StatusReply, error)
-	// GiveUp tells every reachable node to stop waiting for a node that is lost
-	// for good. The operator accepts that its writes may be lost with it.
+	// GiveUp declares nodes lost for good, so that their shards go on with the copies that
+	// are left, even if that is one. The operator accepts that writes may be lost with them.
 	GiveUp(context.Context, *GiveUpRequest) (*GiveUpReply, error)
 	// Revoke gives every reachable node a list of revoked certificates. It works
 	// while the catalog is down, and the other nodes get the list when they return.

@@ -87,7 +87,7 @@ const (
 	Node_DRAINING Node_State = 1
 	// Silent for so long that its replicas are being rebuilt elsewhere.
 	Node_AWAY Node_State = 2
-	// Its name now belongs to another store.
+	// Its name now belongs to another store. If it returns, and that one has gone, the two change places.
 	Node_REPLACED Node_State = 3
 )
 
@@ -936,8 +936,10 @@ type Index struct {
 	Frozen []*Spread `protobuf:"bytes,7,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	// It replaces a build that was once ready, so a unique one refuses claims
 	// until it is ready itself.
-	Rebuild bool   `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	Failure string `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
+	Rebuild bool `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// One of its shards has lost its majority for good, so it is about to be rebuilt.
+	Incomplete bool   `protobuf:"varint,30,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Failure    string `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The first few records that made a build fail.
 	Duplicates    []*Duplicate   `protobuf:"bytes,10,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	Unindexable   []*Unindexable `protobuf:"bytes,14,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
@@ -1027,6 +1029,13 @@ func (x *Index) GetFrozen() []*Spread {
 func (x *Index) GetRebuild() bool {
 	if x != nil {
 		return x.Rebuild
+	}
+	return false
+}
+
+func (x *Index) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -1354,9 +1363,11 @@ type Member struct {
 	Replica uint64 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Node    uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The node's run when the replica was assigned. Only that run can know that
-	// it has not held the replica before; any other must pass the restart gate.
-	Run           uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
-	Leaving       bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// it has not held the replica before; in any other it must recover.
+	Run     uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Leaving bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// An operator has declared it lost. It is leaving too, and its shard goes on without it.
+	GivenUp       bool `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1426,13 @@ func (x *Member) GetRun() uint64 {
 func (x *Member) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Member) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
 	}
 	return false
 }
@@ -1494,7 +1512,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x10case_insensitive\x18\x06 \x01(\bR\x0fcaseInsensitive\x12\x16\n" +
 	"\x06shards\x18\a \x01(\rR\x06shards\x12!\n" +
 	"\fno_spreading\x18\b \x01(\bR\vnoSpreading\x12\"\n" +
-	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\x9c\x04\n" +
+	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\xbc\x04\n" +
 	"\x05Index\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -1505,7 +1523,10 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1a.ledgerline.v1.Index.StateR\x05state\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12-\n" +
 	"\x06frozen\x18\a \x03(\v2\x15.ledgerline.v1.SpreadR\x06frozen\x12\x18\n" +
-	"\arebuild\x18\b \x01(\bR\arebuild\x12\x18\n" +
+	"\arebuild\x18\b \x01(\bR\arebuild\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x1e \x01(\bR\n" +
+	"incomplete\x12\x18\n" +
 	"\afailure\x18\t \x01(\tR\afailure\x128\n" +
 	"\n" +
 	"duplicates\x18\n" +
@@ -1544,12 +1565,13 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +
-	"\x05INDEX\x10\x02\"b\n" +
+	"\x05INDEX\x10\x02\"}\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleavingB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x19\n" +
+	"\bgiven_up\x18\x05 \x01(\bR\agivenUpB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_catalog_proto_rawDescOnce sync.Once

@@ -46,7 +46,7 @@ type Config struct {
 	Damage func() *api.Damage
 	// TooOld is told if the cluster is at a data format that the node does not know. It must stop the node.
 	TooOld func(error)
-	// Expelled, if set, is called once if another store has taken this one's name.
+	// Expelled, if set, is called once if the catalog has forgotten this store: another has its name, and no shard needs it.
 	Expelled func()
 }
 
@@ -183,7 +183,7 @@ func (a *agent) learn(delta *api.Delta) {
 	}
 	a.env.SetView(view)
 	a.strangers = slices.DeleteFunc(a.strangers, func(node uint32) bool { return view.Node(node) != nil })
-	if self := view.Node(a.Node.Id); a.Expelled != nil && (self == nil || self.State == api.Node_REPLACED) {
+	if self := view.Node(a.Node.Id); a.Expelled != nil && self == nil {
 		a.Expelled()
 		a.Expelled = nil
 	}
@@ -230,6 +230,7 @@ func sameNews(a, b *wire.Report) bool {
 		a.SettledVersion == b.SettledVersion &&
 		slices.Equal(a.Removed, b.Removed) &&
 		slices.Equal(a.WaitingFor, b.WaitingFor) &&
+		slices.Equal(a.GivenUp, b.GivenUp) &&
 		a.Base.GetTableVersion() == b.Base.GetTableVersion() &&
 		x.GetCovered() == y.GetCovered() && x.GetLost() == y.GetLost() && x.GetRetired() == y.GetRetired() &&
 		len(x.GetDuplicates()) == len(y.GetDuplicates())

@@ -2,6 +2,7 @@ package base
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -20,6 +21,14 @@ const (
 	usualBytesRead = 128 << 10
 	maxBytesRead   = 1 << 20
 )
+
+// skippedLSNs is more than a shard can have lost.
+const skippedLSNs = 1 << 32
+
+// skipped reports whether an LSN can only be that of a change which was lost when a replica was given up.
+func (m *machine) skipped(lsn uint64) bool {
+	return slices.ContainsFunc(m.state.Skips, func(last uint64) bool { return last < lsn && lsn < last+skippedLSNs })
+}
 
 func changeKey(dst []byte, lsn uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, changePrefix), lsn)
@@ -53,6 +62,10 @@ func (m *machine) storeRun() {
 // feed returns what the changes after an LSN do to one of a build's shards, as far as about so many bytes of runs go.
 func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed {
 	feed := &wire.Feed{After: after, Through: m.state.Lsn, Floor: m.state.Floor}
+	if m.skipped(after) {
+		// The index shard has changes that the table has not, and must be rebuilt.
+		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
+	}
 	from := max(after, b.scan.Start)
 	if from >= max(m.lastEffect[to], m.openedAt) {
 		return feed

@@ -123,7 +123,14 @@ func (m *machine) State() []byte {
 }
 
 // Begin raises the floor past every attempt of an earlier leader.
-func (m *machine) Begin(term uint64) { m.state.Floor = &wire.Attempt{Term: term} }
+// In a new era it also skips the LSNs that lost entries may have used.
+func (m *machine) Begin(term uint64) {
+	if shard.Era(term) > shard.Era(m.state.Floor.GetTerm()) {
+		m.state.Skips = append(m.state.Skips, m.state.Lsn)
+		m.state.Lsn += skippedLSNs
+	}
+	m.state.Floor = &wire.Attempt{Term: term}
+}
 
 // Apply returns a commit that took effect, which is valid until the next call.
 func (m *machine) Apply(data []byte) any {

@@ -50,7 +50,7 @@ func (l *leader) tendBuild(e *edit, t *api.Table, x *api.Index) {
 
 func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 	reports := l.roll.heard.reports(l.ahead, x.Ranges)
-	covered, lost := true, false
+	covered, lost := true, x.Incomplete
 	var duplicates []*api.Duplicate
 	for _, r := range reports {
 		covered, lost = covered && r.GetIndex().GetCovered(), lost || r.GetIndex().GetLost()

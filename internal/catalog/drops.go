@@ -22,7 +22,8 @@ import (
 // were told to give up. Whether a report shows the fence is for logged to say.
 func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*wire.Report) bool) (shards []uint32) {
 	for _, r := range ranges {
-		if _, report := c.leader(view.Shard(r.Shard)); !logged(report) {
+		s := view.Shard(r.Shard)
+		if _, report := c.leader(s); !logged(report) && !abandoned(s) {
 			shards = append(shards, r.Shard)
 		}
 	}

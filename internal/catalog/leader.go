@@ -25,6 +25,9 @@ type leader struct {
 	// unapplied holds the outcomes that are proposed, by request id.
 	unapplied map[uint64]*wire.AlterOutcome
 
+	// givenUp holds the nodes that an operator has given up in this term. They may be replaced though a shard has no other copy.
+	givenUp map[uint32]bool
+
 	roll    *roll
 	timers  timers
 	waiters []waiter
@@ -45,16 +48,25 @@ type waiter struct {
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
 		term: term, machine: m, ahead: m.view, last: &wire.LastIds{},
-		unapplied: map[uint64]*wire.AlterOutcome{}, roll: newRoll(term), samples: map[uint32]*sample{},
+		unapplied: map[uint64]*wire.AlterOutcome{}, givenUp: map[uint32]bool{}, roll: newRoll(term), samples: map[uint32]*sample{},
 	}
 	if m.last != nil {
 		l.last = m.last.CloneVT()
 	}
 	// The node knows more than the log in a cluster that has just been founded,
 	// and in one whose operator has given up on the log's newest entries.
-	if view := term.View(); view.Version > m.view.Version {
-		whole := view.Whole()
+	newest := m.view
+	if view := term.View(); view.Version > newest.Version {
+		newest = view
+	}
+	eraBegins := shard.Era(term.Number()) > shard.Era(newest.Version)
+	if newest != m.view || eraBegins {
+		whole := newest.Whole()
 		lastIDs(l.last, whole)
+		if eraBegins {
+			whole.Version = shard.FirstTermOfEra(shard.Era(term.Number()))
+			skipIDs(l.last)
+		}
 		l.propose(&wire.CatalogChange{Delta: whole}, nil)
 	}
 	return l
@@ -68,6 +80,8 @@ func (l *leader) Serve(r *shard.Request) {
 		l.heartbeat(r, op.Heartbeat)
 	case *wire.CatalogRequest_Join:
 		l.join(r, op.Join)
+	case *wire.CatalogRequest_GiveUp:
+		l.giveUp(r, op.GiveUp)
 	case *wire.CatalogRequest_Alter:
 		l.alter(r, op.Alter)
 	case *wire.CatalogRequest_Read:
@@ -89,7 +103,7 @@ func (*leader) Foresee(*shard.Request) func(kv.Reader) { return nil }
 func (l *leader) Tick() {
 	l.timers.tick(l.term.Now())
 	l.roll.tick(l.ahead)
-	for _, step := range []func(*edit){l.tendNodes, l.tendMembers, l.rebalance, l.raiseFormat} {
+	for _, step := range []func(*edit){l.tendNodes, l.heedGiveUps, l.tendMembers, l.rebalance, l.raiseFormat} {
 		l.change(step)
 	}
 	for _, t := range l.ahead.Tables() {

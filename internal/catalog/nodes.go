@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -10,8 +12,8 @@ import (
 
 func (l *leader) heartbeat(r *shard.Request, beat *wire.Heartbeat) {
 	reply := &wire.CatalogReply{}
-	// A store that has been replaced is not listened to, but does get the news.
-	if n := l.ahead.Node(beat.Node); current(n) {
+	// A store that has been forgotten is not listened to, but does get the news.
+	if n := l.ahead.Node(beat.Node); n != nil {
 		var fresh bool
 		fresh, reply.Resend = l.roll.hear(beat)
 		if fresh && beat.Moved != nil {
@@ -64,9 +66,11 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 		}
 	}
 	if old := nodeNamed(l.ahead, n.Name); old != nil {
-		// Two machines that were given one name must not take it in turns.
-		if old.Address != n.Address && (l.roll.heard.up(old.Id) || !l.roll.called()) {
-			return 0, api.Errorf(api.Error_UNAVAILABLE, "node %q is running at %s; stop it, or choose another name", old.Name, old.Address)
+		if old.Address == n.Address {
+			delete(l.roll.heard, old.Id) // It is down, and `status` need not wait to say so.
+		}
+		if err := l.mayReplace(old); err != nil {
+			return 0, err
 		}
 		e.node(old.Id).State = api.Node_REPLACED
 		l.term.Log().Warn("node has come back with a new store; rebuilding its replicas", "name", n.Name)
@@ -77,6 +81,22 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
 	l.roll.admit(id, join.Run)
 	return id, nil
+}
+
+// mayReplace makes a new store wait while the old one of its name may be running, or is needed. An empty data
+// directory may only be a volume that is not mounted, and replicas that were put there would vanish with it.
+func (l *leader) mayReplace(old *api.Node) *api.Error {
+	if l.roll.silence(old.Id) < downAfter {
+		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
+	}
+	for _, s := range l.ahead.Shards() {
+		held := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == old.Id && !m.GivenUp })
+		if leader, _ := l.roll.heard.leader(s); held && leader == 0 && !l.givenUp[old.Id] {
+			return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d cannot serve without the one that node %q had; "+
+				"check that its volume is mounted, or see `ledgerline status`", s.Id, old.Name)
+		}
+	}
+	return nil
 }
 
 func nodeNamed(view *topology.View, name string) *api.Node {
@@ -124,10 +144,21 @@ func (l *leader) tendNodes(e *edit) {
 		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):
 			e.node(n.Id).State = api.Node_ACTIVE
 			l.term.Log().Info("node is back", "name", n.Name)
-		case n.State == api.Node_REPLACED && holdings(l.ahead)[n.Id] == 0:
+		case n.State != api.Node_REPLACED:
+		case l.hasReturned(n):
+			e.node(nodeNamed(l.ahead, n.Name).Id).State = api.Node_REPLACED
+			e.node(n.Id).State = api.Node_ACTIVE
+			l.term.Log().Warn("node has come back with its earlier store", "name", n.Name)
+			return // The view does not show this yet, and another store of that name may have returned too.
+		case holdings(l.ahead)[n.Id] == 0:
 			e.nodes[n.Id] = nil
 		}
 	}
+}
+
+// hasReturned reports whether a replaced store is running, and the one that replaced it is not.
+func (l *leader) hasReturned(n *api.Node) bool {
+	return l.roll.heard.up(n.Id) && l.roll.silence(nodeNamed(l.ahead, n.Name).GetId()) >= downAfter && l.roll.silence(n.Id) < downAfter/2
 }
 
 // holdings counts each node's members.

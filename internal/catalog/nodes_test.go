@@ -91,6 +91,18 @@ func TestEmptyDiskTakesOverInAClusterOfThree(t *testing.T) {
 	w.until("the old disk is turned away", func() bool { return old.expelled })
 }
 
+func TestAStoreThatReturnsTakesItsNameBack(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	old := w.nodes[2]
+	old.stop()
+	w.join("n3").stop()
+	old.restart()
+	w.until("the old store is active", func() bool { return w.view().Node(3).GetState() == api.Node_ACTIVE })
+	if old.expelled || current(w.view().Node(4)) {
+		t.Errorf("got nodes %v", w.view().Nodes())
+	}
+}
+
 func TestJoinIsIdempotentAndGuardsNames(t *testing.T) {
 	w := newWorld(t, 3)
 	join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.nodes[1].node}}}

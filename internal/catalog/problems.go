@@ -42,30 +42,62 @@ func notes(view *topology.View) (all []string) {
 }
 
 func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
-	nodes := 0
+	nodes, up := 0, map[uint32]bool{}
 	for _, n := range status.Nodes {
+		up[n.Node.Id] = n.Up
 		if current(n.Node) {
 			nodes++
 		}
 	}
-	var leaderless, weak, awaited []string
+	var leaderless, weak, awaited, missed []string
 	for _, s := range status.Shards {
 		switch id := fmt.Sprint(s.Shard.Id); {
 		case s.Leader == 0:
 			leaderless = append(leaderless, id)
-			for _, node := range s.WaitingFor {
-				if n := view.Node(node); n != nil && !slices.Contains(awaited, n.Name) {
-					awaited = append(awaited, n.Name)
-				}
-			}
+			awaited = addNames(awaited, view, s.WaitingFor)
+			missed = addNames(missed, view, missingMajority(s.Shard, up))
 		case int(s.HealthyReplicas) < min(nodes, s.Shard.WantedReplicas()):
 			weak = append(weak, id)
 		}
 	}
 	all = note(all, "No leader, and so no service, for %s.", "shard", leaderless)
-	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. Start what is missing. "+
-		"If a node is lost for good, `ledgerline give-up NODE` goes on without it, at the risk of losing acknowledged writes.", "node", awaited)
+	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. "+giveUpAdvice(awaited), "node", awaited)
+	all = note(all, "Some shards have no majority without %s. "+giveUpAdvice(missed), "node", missed)
 	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
+}
+
+// missingMajority returns a shard's nodes that are down, if the others are too few to serve.
+func missingMajority(s *api.Shard, up map[uint32]bool) (down []uint32) {
+	voters := 0
+	for _, m := range s.Members {
+		if m.GivenUp || slices.Contains(s.Joining, m.Replica) {
+			continue
+		}
+		voters++
+		if !up[m.Node] {
+			down = append(down, m.Node)
+		}
+	}
+	if voters-len(down) > voters/2 {
+		return nil
+	}
+	return down
+}
+
+func addNames(names []string, view *topology.View, nodes []uint32) []string {
+	for _, node := range nodes {
+		if n := view.Node(node); n != nil && !slices.Contains(names, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func giveUpAdvice(names []string) string {
+	command := "ledgerline give-up " + strings.Join(names, " ") + " --accept-data-loss"
+	return "Start what is missing, on its own disk. If that is lost for good, `" + strings.ReplaceAll(command, "%", "%%") +
+		"` goes on with the copies that are left, at the risk of losing acknowledged writes."
 }
 
 func consistencyProblems(view *topology.View, status *api.StatusReply) (all []string) {

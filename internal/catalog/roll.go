@@ -116,7 +116,7 @@ func (r *roll) called() bool { return r.complete }
 
 func (r *roll) tick(view *topology.View) {
 	maps.DeleteFunc(r.contacts, func(id uint32, _ *contact) bool { return view.Node(id) == nil })
-	maps.DeleteFunc(r.heard, func(id uint32, _ Heard) bool { return !current(view.Node(id)) || r.silence(id) >= downAfter })
+	maps.DeleteFunc(r.heard, func(id uint32, _ Heard) bool { return view.Node(id) == nil || r.silence(id) >= downAfter })
 	r.complete = r.complete || r.env.Now()-r.started >= rollCall ||
 		every(view.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE || r.heard.up(n.Id) })
 }

@@ -84,7 +84,12 @@ func (w *world) addNode(n *api.Node, view *topology.View) *fakeNode {
 func (w *world) join(name string) *fakeNode {
 	w.Helper()
 	run := w.rng.Uint64()
-	reply := w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.describe(name), Run: run}}})
+	join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.describe(name), Run: run}}}
+	reply := w.ask(join)
+	if reply.Error.GetCode() == api.Error_UNAVAILABLE { // An earlier store of that name must first have been silent.
+		w.run(downAfter)
+		reply = w.ask(join)
+	}
 	w.must(reply.Error)
 	view := new(topology.View).Apply(reply.GetCatalog().Delta)
 	n := w.addNode(view.Node(reply.GetCatalog().Node), view)

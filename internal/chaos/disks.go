@@ -25,6 +25,7 @@ func (n *nemesis) emptyDisk() (string, func()) {
 	n.damaged = time.Now()
 	n.Kill(i)
 	n.complain(os.RemoveAll(n.Cluster.Nodes()[i].Dir))
+	n.emptied = name(i)
 	return "killed " + name(i) + " and emptied its disk", n.reviveDamaged(i)
 }
 
@@ -62,7 +63,7 @@ func (n *nemesis) forgetfulMajority() (string, func()) {
 	n.aim.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	old, knows, missed := nodes[0], nodes[1], nodes[2]
 	copied := n.copyDisk(old)
-	time.Sleep(time.Second) // For it to pass the restart gate.
+	time.Sleep(time.Second) // For it to rejoin.
 	n.Kill(missed)
 	time.Sleep(2 * time.Second)
 	n.Kill(old, knows)

@@ -39,6 +39,8 @@ var faults = []fault{
 	{"failpoint-alter-state", 2, (*nemesis).alterState},
 	{"change-replicas", 1, (*nemesis).changeReplicas},
 	{"drop-cut-off", 3, (*nemesis).dropCutOff},
+	{"reboot", 4, (*nemesis).reboot},
+	{"clone-and-wake", 2, (*nemesis).cloneAndWake},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

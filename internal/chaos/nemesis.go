@@ -29,6 +29,9 @@ type nemesis struct {
 	// damaged is when a disk was last lost or set back, until the cluster is whole
 	// again. Three replicas are promised to survive only one such disk at a time.
 	damaged time.Time
+	// emptied names the node whose disk that was, if it was emptied. Rebooted says that some machine has rebooted meanwhile.
+	emptied  string
+	rebooted bool
 	// copied holds the nodes of which there is an old disk.
 	copied map[int]bool
 	// chores and joining are the parts of faults that end once the round is healed.
@@ -88,7 +91,7 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 	for n.pause(ctx, 500, 2500) {
 		// The status may take a few heartbeats to show what a damaged disk lacks.
 		if n.whole(ctx) == nil && time.Since(n.damaged) > 5*time.Second {
-			n.damaged = time.Time{}
+			n.damaged, n.emptied, n.rebooted = time.Time{}, "", false
 		}
 		var undos []func()
 		n.hold = time.Duration(300+n.plan.IntN(3500)) * time.Millisecond
@@ -118,6 +121,7 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 
 func (n *nemesis) endRound() {
 	n.Heal()
+	n.giveUpOnEmptied()
 	n.chores.Wait()
 	if n.joining {
 		n.joining = false

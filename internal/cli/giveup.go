@@ -3,43 +3,77 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
 )
 
-const giveUpRisk = `A replica that restarts cannot tell whether its own disk is the latest, so it asks
-the others. If one of them is gone and nobody else can vouch for the disk, the
-shard waits, and ` + "`ledgerline status`" + ` says for whom.
+const giveUpRisk = `Declares nodes lost for good, so that their shards go on with the copies that are
+left. ` + "`ledgerline status`" + ` gives this command when a shard needs it, in two cases.
 
-Giving up on that node lets such shards go on with the disks that are left. If
-those are the disks that the nodes stopped with, nothing is lost. If one was
-restored from a copy or replaced, ACKNOWLEDGED WRITES MAY BE LOST FOR GOOD.
-Bringing the node back, even for a minute, is always the safer way.`
+A machine that has rebooted cannot tell whether its disk is the latest, so it asks
+the others, and waits if one is gone. If the disks that are left are those that
+the nodes stopped with, giving up the missing node loses nothing.
+
+Or a shard has lost most of its copies. It then goes on with the best that is left.
+Indexes that no longer agree with their tables are rebuilt.
+
+In the second case, or if a disk was restored from a copy, ACKNOWLEDGED WRITES
+MAY BE LOST FOR GOOD. Bringing a node back, even for a minute, is always safer.
+A node that returns after it was given up is filled again from the others.`
 
 func giveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "give-up NODE",
-		Short:   "Stop waiting for a node that is lost for good",
+		Use:     "give-up NODE...",
+		Short:   "Go on without nodes that are lost for good",
 		Long:    giveUpRisk,
 		Example: "  ledgerline give-up n3 --accept-data-loss",
-		Args:    argsFrom(1, 1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *accepted {
 			return nil
 		}
-		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --accept-data-loss", giveUpRisk, args[0])
+		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
 	}
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Node: args[0]})
+		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args})
 		if err != nil {
 			return err
 		}
-		return r.show(map[string]any{"nodes_told": reply.NodesTold}, func() {
-			r.say("Told %d nodes to stop waiting for %s.", reply.NodesTold, args[0])
+		var risks []string
+		for _, risk := range reply.Risks {
+			risks = append(risks, describeRisk(risk)...)
+		}
+		return r.show(map[string]any{"nodes_told": reply.NodesTold, "recorded": reply.Recorded, "risks": risks}, func() {
+			r.say("Told %d nodes to go on without %s.", reply.NodesTold, strings.Join(args, " and "))
+			for _, risk := range risks {
+				r.say("%s", risk)
+			}
+			if !reply.Recorded {
+				r.say("The catalog is still down, so the other shards have not heard. `ledgerline status` says what it lacks.")
+			}
 		})
 	})
+}
+
+func describeRisk(risk *api.Risk) (lines []string) {
+	switch {
+	case risk.Table == "":
+		return []string{"The catalog has lost its majority. Its last changes to tables, indexes and keys may be undone."}
+	case risk.Index != "":
+		return []string{fmt.Sprintf("Index %s/%s is rebuilt from its table, and refuses queries until then.", risk.Table, risk.Index)}
+	}
+	if len(risk.MinorityLeft) > 0 {
+		lines = append(lines, fmt.Sprintf("Table %s: shards %v have lost their majority. Writes that had not reached the copies that are left are lost, "+
+			"and an index that had any of them is rebuilt.", risk.Table, risk.MinorityLeft))
+	}
+	if len(risk.NoneLeft) > 0 {
+		lines = append(lines, fmt.Sprintf("Table %s: shards %v have no other copy, and go on waiting for a disk. "+
+			"To do without them, drop the table and then run this again.", risk.Table, risk.NoneLeft))
+	}
+	return lines
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/affinity"
 	"github.com/ledgerline/ledgerline/internal/bell"
 	"github.com/ledgerline/ledgerline/internal/budget"
+	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/node"
 )
 
@@ -77,6 +78,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&file, "config", "", "a YAML file of these flags")
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	f.StringVar(&cfg.Dir, "dir", "", "the folder for its data")
+	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
 	f.BoolVar(&cfg.JoinOnly, "join-only", false, "never bootstrap a cluster, unless \"ledgerline init\" permits it")

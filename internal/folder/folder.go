@@ -64,6 +64,8 @@ func (i Identity) sum() uint64 {
 // Folder is a directory that this process has locked.
 type Folder struct {
 	Identity
+	// Created says that Open made the store.
+	Created bool
 	// Damage lists what has been found wrong, and has not kept the folder from being used.
 	Damage []error
 	dir    string
@@ -190,6 +192,7 @@ func (f *Folder) create(name string) error {
 		return fmt.Errorf("it has data but neither %s nor its copy; %s", identityFile, remedy)
 	}
 	f.Identity = Identity{Format: version.Known.Oldest, Name: name, Store: RandomID()}
+	f.Created = true
 	if err := f.saveIdentity(); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/lane"
 	"github.com/ledgerline/ledgerline/internal/liveness"
+	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/replica"
@@ -51,11 +52,17 @@ type Network interface {
 type Config struct {
 	Node uint32
 	// Run is random, and new at each start.
-	Run    uint64
-	View   *topology.View
-	Lanes  int
-	Logs   *raftlog.Store
-	Engine kv.Engine
+	Run uint64
+	// Address is where the node listens.
+	Address string
+	// Marker, unless nil, is memory that outlives the process.
+	Marker *marker.Marker
+	// Superseded says that the process at an address has recovered from a copy of this disk. The node must stop.
+	Superseded func(address string)
+	View       *topology.View
+	Lanes      int
+	Logs       *raftlog.Store
+	Engine     kv.Engine
 	// Damage lists what was found, and repaired, in opening all but the Raft log.
 	Damage []error
 	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.
@@ -115,6 +122,9 @@ func New(cfg Config) *Host {
 	if cfg.Cold == nil {
 		cfg.Cold = func() bool { return false }
 	}
+	if cfg.Marker == nil {
+		cfg.Marker = &marker.Marker{}
+	}
 	if cfg.Offload == nil {
 		cfg.Offload = h.offloads.Go
 	}
@@ -124,6 +134,7 @@ func New(cfg Config) *Host {
 	h.loop = lane.NewLoop(cfg.Clock)
 	h.loop.Postpone = cfg.Postpone
 	h.keeper = newKeeper(h)
+	h.keeper.openLog()
 	for range max(cfg.Lanes, 1) {
 		h.workers = append(h.workers, newWorker(h))
 	}
@@ -139,9 +150,7 @@ func New(cfg Config) *Host {
 func (h *Host) recover() {
 	var logs []*raftlog.Log
 	for _, log := range h.cfg.Logs.Logs() {
-		if log.ID() == nodeLog {
-			h.keeper.recover(log)
-		} else {
+		if log.ID() != nodeLog {
 			logs = append(logs, log)
 		}
 	}
@@ -187,21 +196,13 @@ func (h *Host) Disconnected(node uint32) {
 	h.keeper.lane.Post(func() { h.keeper.monitor.Disconnected(node, h.cfg.Clock.Now()) })
 }
 
-// Replaced says that a node's name has answered with another store, and whether that is still blank.
-func (h *Host) Replaced(node uint32, blank bool) {
-	fate := liveness.Replaced
-	if blank {
-		fate = liveness.Emptied
-	}
-	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, fate, h.cfg.Clock.Now()) })
-}
-
 // Met says that a node which the view does not list can be reached.
 func (h *Host) Met(node uint32) { h.keeper.lane.Post(func() { h.keeper.agent.Met(node) }) }
 
-// GiveUp passes on an operator's word that no replica need wait for a node any more.
-func (h *Host) GiveUp(node uint32) {
-	h.keeper.lane.Post(func() { h.keeper.monitor.Lost(node, liveness.GivenUp, h.cfg.Clock.Now()) })
+// GiveUp passes an operator's word on to this node's replica of the catalog.
+func (h *Host) GiveUp(lost *wire.Lost) {
+	w := h.workerOf(api.CatalogShard)
+	w.lane.Post(func() { w.replicas.GiveUp(lost) })
 }
 
 // Rebuild makes this node's replica of a shard give up its state, and take a snapshot from the others.
@@ -222,7 +223,7 @@ func (h *Host) HandOver(ctx context.Context) {
 	}
 }
 
-// Started reports whether every replica has had the gate's answers, or waits for
+// Started reports whether every replica has had the answers that it needs to rejoin, or waits for
 // a node that is down. Until then, stopping another node could strand a shard.
 func (h *Host) Started() bool {
 	return !slices.ContainsFunc(h.workers, func(w *worker) bool { return !w.status.Load().started })

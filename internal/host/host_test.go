@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -137,13 +138,37 @@ func TestATermIsShownBeforeAnyPromiseInItIsSent(t *testing.T) {
 func TestARestartedReplicaShowsNoTermUntilAllOthersHaveToldItTheirs(t *testing.T) {
 	s := newSite(t)
 	s.restart()
+	s.now += shard.TickInterval
+	s.settle()
+	asked := s.sent[slices.IndexFunc(s.sent, func(e *wire.Envelope) bool { return e.GetRejoinQuery() != nil })]
 	for i, term := range []uint64{1, 5} {
 		s.shows(1, 0)
 		from := uint32(i + 2)
-		s.hears(from, &wire.Envelope{Body: &wire.Envelope_GateAnswer{GateAnswer: &wire.GateAnswer{From: uint64(from), Run: s.cfg.Run, Term: term}}})
+		answer := &wire.RejoinAnswer{From: uint64(from), To: 1, Vector: asked.GetRejoinQuery().Vector, Term: term}
+		s.hears(from, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}})
 		s.turns()
 	}
 	s.shows(1, 5)
+}
+
+func TestAMarkerVouchesOnlyForTheLatestLog(t *testing.T) {
+	s := newSite(t)
+	s.cfg.Marker, s.cfg.Run, s.disk = &marker.Marker{}, 0, vfs.NewCrashableMem()
+	s.restart()
+	fromAnEarlierRun := s.disk.CrashClone(vfs.CrashCloneCfg{})
+	s.restart()
+	s.shows(1, 1)
+
+	fromThisRun := s.disk.CrashClone(vfs.CrashCloneCfg{})
+	s.hears(2, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: &wire.RaftMessage{Type: uint32(raftpb.MsgVote), From: 2, To: 1, Term: 5, LogTerm: 1, Index: 1}}})
+	s.settle()
+	latest := s.disk
+	// Once another disk has run, not even the latest is vouched for.
+	for _, disk := range []*vfs.MemFS{fromThisRun, fromAnEarlierRun, latest} {
+		s.disk = disk
+		s.restart()
+		s.shows(1, 0)
+	}
 }
 
 func TestANodeShowsNoTermForAReplicaThatItDoesNotHave(t *testing.T) {

@@ -22,11 +22,14 @@ const nodeLog = 0
 // tells the workers what those learn, serves as a courier, and keeps the log within its size.
 type keeper struct {
 	*port
-	agent      shard.Agent
-	monitor    *liveness.Monitor
-	courier    route.Courier
-	logs       *raftlog.Writer
-	log        *raftlog.Log
+	agent   shard.Agent
+	monitor *liveness.Monitor
+	courier route.Courier
+	logs    *raftlog.Writer
+	log     *raftlog.Log
+	meta    *wire.NodeMeta
+	// firstRun says that the store is known never to have had a log before.
+	firstRun   bool
 	work       uint64 // commands and confirmations, up to the last tick
 	compacting bool
 }
@@ -40,19 +43,44 @@ func newKeeper(h *Host) *keeper {
 func (k *keeper) FlushUrgent() { k.flush() }
 func (k *keeper) Flush()       { k.flush() }
 
-func (k *keeper) recover(log *raftlog.Log) {
-	k.logs.Adopt(log)
-	k.log = log
-}
-
-func (k *keeper) start() {
+// openLog begins a new incarnation, in which every replica must recover, unless the marker vouches for the log.
+// The log names this run before the marker does, so no copy from before this moment is ever vouched for again.
+func (k *keeper) openLog() {
 	cfg := &k.host.cfg
-	if k.log == nil {
+	logs := cfg.Logs.Logs()
+	if len(logs) > 0 && logs[0].ID() == nodeLog {
+		k.log = logs[0]
+		k.logs.Adopt(k.log)
+	} else {
 		k.log = k.logs.Create(nodeLog)
 	}
 	found := &wire.NodeMeta{}
 	wire.MustDecode(found, k.log.Meta())
-	k.monitor = liveness.New(events{k}, cfg.Run, found, cfg.Silence, k.Now())
+	k.meta = &wire.NodeMeta{Run: cfg.Run, Incarnation: cfg.Run}
+	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && len(cfg.Logs.Damage()) == 0 {
+		k.meta.Incarnation = found.Incarnation
+	} else if len(logs) == 0 {
+		k.firstRun = cfg.Marker.Vouches(cfg.View.Node(cfg.Node).GetStore(), 0)
+	} else {
+		cfg.Log.Info("nothing shows that this disk is current, so its replicas ask the others before they take part")
+	}
+
+	k.storeMeta(func() {})
+	if _, err := cfg.Logs.Sync(); err != nil {
+		cfg.Fatal(err)
+	}
+	cfg.Marker.Begin(cfg.Run, cfg.Logs.Durable())
+	cfg.Logs.OnSync(cfg.Marker.Advance)
+}
+
+func (k *keeper) storeMeta(done func()) {
+	k.log.SetMeta(wire.Encode(k.meta))
+	k.sync(done)
+}
+
+func (k *keeper) start() {
+	cfg := &k.host.cfg
+	k.monitor = liveness.New(events{k}, cfg.Run, cfg.Silence, k.Now())
 	k.SetView(cfg.View)
 	k.ViewSaved(cfg.View)
 	k.agent = cfg.Agent(k)
@@ -161,16 +189,4 @@ func (e events) Changed(node uint32, peer liveness.Peer) {
 	}
 }
 
-func (e events) DiskIsOld() {
-	e.Log().Warn("this disk is an old one; catching up before taking part")
-	for _, w := range e.host.workers {
-		w.lane.Post(w.replicas.DiskIsOld)
-	}
-}
-
-func (e events) Syncs() uint64 { return e.host.cfg.Logs.Stats().Syncs }
-
-func (e events) Save(meta *wire.NodeMeta, done func()) {
-	e.log.SetMeta(wire.Encode(meta))
-	e.sync(done)
-}
+func (e events) Sync(done func()) { e.storeMeta(done) }

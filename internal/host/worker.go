@@ -25,7 +25,7 @@ type status struct {
 	reports     []*wire.Report
 	replicas    int
 	canHandOver bool
-	// started stays set once the replicas have first got as far through the gate as they can.
+	// started stays set once the replicas have first got as far with rejoining as they can.
 	started bool
 	damaged uint32
 }
@@ -36,7 +36,9 @@ func newWorker(h *Host) *worker {
 	w.admission.init(h.cfg.ShedAfter)
 	w.port = newPort(h, w)
 	w.replicas = replica.NewSet(replica.Site{
-		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, Lane: w.lane, Router: w.router,
+		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.keeper.firstRun, Incarnation: h.keeper.meta.Incarnation,
+		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
+		Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,
@@ -51,7 +53,7 @@ func newWorker(h *Host) *worker {
 	})
 	w.lane.Every(reportInterval, func() {
 		reports, replicas := w.replicas.Reports()
-		started := w.status.Load().started || !w.replicas.AtGate()
+		started := w.status.Load().started || !w.replicas.Asking()
 		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver(), started, w.replicas.Damaged()})
 	})
 	return w
@@ -71,6 +73,7 @@ func (w *worker) Flush() {
 func (w *worker) setView(view *topology.View) {
 	w.view = view
 	w.replicas.Fill(w.owns)
+	w.replicas.HeedGiveUps()
 }
 
 func (w *worker) viewSaved(view *topology.View) {
@@ -81,5 +84,7 @@ func (w *worker) viewSaved(view *topology.View) {
 func (w *worker) owns(shard uint32) bool { return w.host.workerOf(shard) == w }
 
 func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
-	w.replicas.PeerChanged(node, w.setPeer(node, peer))
+	if w.setPeer(node, peer) {
+		w.replicas.PeerDown(node)
+	}
 }

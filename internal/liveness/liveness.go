@@ -26,14 +26,8 @@ const (
 // and is presumed alive.
 type Peer struct {
 	Watched bool
-	// Heard means that it has been heard in this run, and is not just presumed alive.
-	Heard bool
 	// Down means silent, disconnected, or deaf to this node.
-	Down bool
-	// Disconnected means down, with a link that broke or could not be made.
-	Disconnected bool
-	// Fate is set once its store will never answer again.
-	Fate     Fate
+	Down     bool
 	Stopping bool
 	// Behind means that it says it has a backlog of work.
 	Behind bool
@@ -41,28 +35,12 @@ type Peer struct {
 	Since time.Duration
 }
 
-// Fate says how a store is known to be lost.
-type Fate uint8
-
-const (
-	// Replaced means that the node's name has answered with another store.
-	Replaced Fate = iota + 1
-	// Emptied is Replaced by a store that has yet to join, so the catalog may not know.
-	Emptied
-	// GivenUp means that an operator has accepted the loss of whatever only it held.
-	GivenUp
-)
-
 // Events is where a Monitor's conclusions go.
 type Events interface {
 	Send(node uint32, beat *wire.Beat)
 	Changed(node uint32, peer Peer)
-	// DiskIsOld says, once, that a peer has heard of a later state of this disk.
-	DiskIsOld()
-	// Save stores the node's state, and calls done once it is synced.
-	Save(meta *wire.NodeMeta, done func())
-	// Syncs counts the node's syncs, those for Save included.
-	Syncs() uint64
+	// Sync writes something to the disk, and calls done once it is synced.
+	Sync(done func())
 }
 
 // Monitor sends and hears one node's beats.
@@ -91,16 +69,11 @@ type watched struct {
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
 	run         uint64
-	// The last generations heard from that run, and from the one before.
-	generation, earlierGeneration uint64
 }
 
-// New makes the monitor of a run that found the given state on its disk.
-func New(events Events, run uint64, found *wire.NodeMeta, silence, now time.Duration) *Monitor {
-	return &Monitor{
-		events: events, run: run, silence: silence, lastTick: now, lastBeat: now - Interval,
-		disk: disk{found: found.Generation, synced: found.Generation},
-	}
+// New makes the monitor of a run.
+func New(events Events, run uint64, silence, now time.Duration) *Monitor {
+	return &Monitor{events: events, run: run, silence: silence, lastTick: now, lastBeat: now - Interval}
 }
 
 // Watch sets the nodes that share a shard with this one. They must be sorted.
@@ -120,7 +93,7 @@ func (m *Monitor) Tick(now time.Duration) {
 	}
 	m.lastTick = now
 	m.peers = slices.DeleteFunc(m.peers, func(p *watched) bool {
-		unwanted := !p.sharesShard && now > p.wantedUntil && p.Fate == 0
+		unwanted := !p.sharesShard && now > p.wantedUntil
 		if unwanted {
 			m.events.Changed(p.node, Peer{})
 		}
@@ -136,7 +109,7 @@ func (m *Monitor) Tick(now time.Duration) {
 		m.beatAll(now)
 	}
 	if !due {
-		m.raiseGeneration(now)
+		m.probeDisk(now)
 	}
 }
 
@@ -146,7 +119,6 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 	restarted := beat.Run != p.run
 	if restarted && p.run != 0 {
 		m.setDown(p, true, now) // Whatever it led, it no longer does.
-		p.earlierGeneration = p.generation
 	}
 	if p.brisk && !restarted {
 		m.noteGap(now-p.heardAt, now)
@@ -160,15 +132,14 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 	} else if p.deafSince == 0 {
 		p.deafSince = now
 	}
-	if !p.Heard || p.Fate != 0 || p.Stopping != beat.Stopping {
-		p.Heard, p.Fate, p.Stopping = true, 0, beat.Stopping
+	if p.Stopping != beat.Stopping {
+		p.Stopping = beat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
 	if p.Behind != beat.Behind {
 		p.Behind, p.Since = beat.Behind, now
 		m.events.Changed(node, p.Peer)
 	}
-	m.compareGenerations(p, beat)
 	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
 	if restarted {
 		m.beat(p, now)
@@ -177,18 +148,8 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 
 // Disconnected marks a node as down until its next beat.
 func (m *Monitor) Disconnected(node uint32, now time.Duration) {
-	if i, ok := m.find(node); ok && !m.peers[i].Disconnected {
-		p := m.peers[i]
-		p.Down, p.Disconnected = true, true
-		m.events.Changed(node, p.Peer)
-	}
-}
-
-// Lost marks a node's store as gone, unless it is heard from again.
-func (m *Monitor) Lost(node uint32, fate Fate, now time.Duration) {
-	if p := m.peer(node, now); p.Fate < fate {
-		p.Fate, p.Down = fate, true
-		m.events.Changed(node, p.Peer)
+	if i, ok := m.find(node); ok {
+		m.setDown(m.peers[i], true, now)
 	}
 }
 
@@ -220,15 +181,14 @@ func (m *Monitor) beatAll(now time.Duration) {
 
 func (m *Monitor) beat(p *watched, now time.Duration) {
 	m.events.Send(p.node, &wire.Beat{
-		Run: m.run, Generation: m.disk.synced, Stopping: m.stopping, Brisk: m.saidBrisk, Behind: now < m.behindUntil,
-		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, HeardRun: p.run,
-		EarlierGeneration: p.earlierGeneration,
+		Run: m.run, Stopping: m.stopping, Brisk: m.saidBrisk, Behind: now < m.behindUntil,
+		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard,
 	})
 }
 
 func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
 	if p.Down != down {
-		p.Down, p.Disconnected, p.Since = down, false, now
+		p.Down, p.Since = down, now
 		m.events.Changed(p.node, p.Peer)
 	}
 }

@@ -1,38 +1,33 @@
 package liveness
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const thisRun, diskGeneration = 11, 50
+const thisRun = 11
 
 // node is a monitor that watches nodes 2 and 3, and all that it has concluded.
 type node struct {
 	*Monitor
-	now        time.Duration
-	peers      map[uint32]Peer
-	announced  []uint64
-	syncs      []func()
-	otherSyncs int
-	old        bool
+	now   time.Duration
+	peers map[uint32]Peer
+	beats int
+	syncs []func()
 }
 
 func newNode() *node {
 	n := &node{now: time.Second, peers: map[uint32]Peer{}}
-	n.Monitor = New(n, thisRun, &wire.NodeMeta{Generation: diskGeneration}, DefaultSilence, n.now)
+	n.Monitor = New(n, thisRun, DefaultSilence, n.now)
 	n.Watch([]uint32{2, 3}, n.now)
 	return n
 }
 
-func (n *node) Send(_ uint32, beat *wire.Beat)     { n.announced = append(n.announced, beat.Generation) }
-func (n *node) Changed(id uint32, peer Peer)       { n.peers[id] = peer }
-func (n *node) Syncs() uint64                      { return uint64(len(n.syncs) + n.otherSyncs) }
-func (n *node) DiskIsOld()                         { n.old = true }
-func (n *node) Save(_ *wire.NodeMeta, done func()) { n.syncs = append(n.syncs, done) }
+func (n *node) Send(uint32, *wire.Beat)      { n.beats++ }
+func (n *node) Changed(id uint32, peer Peer) { n.peers[id] = peer }
+func (n *node) Sync(done func())             { n.syncs = append(n.syncs, done) }
 
 // live ticks for a while, hearing a beat from node 2 each time unless it is nil.
 func (n *node) live(d time.Duration, beat *wire.Beat) {
@@ -86,48 +81,11 @@ func TestANodeDoesNotBlameItsPeersForItsOwnPause(t *testing.T) {
 	}
 }
 
-func TestAGenerationIsSyncedBeforeItIsAnnounced(t *testing.T) {
-	n := newNode()
-	n.live(time.Second, nil)
-	if len(n.syncs) != 1 || slices.Max(n.announced) != diskGeneration {
-		t.Fatalf("before the first sync: %d begun, announced %v", len(n.syncs), n.announced)
-	}
-	n.syncs[0]()
-	if n.live(time.Second, nil); len(n.syncs) != 2 || slices.Max(n.announced) != diskGeneration+1 {
-		t.Fatalf("after it: %d begun, announced %v", len(n.syncs), n.announced)
-	}
-}
-
-func TestAnIdleDiskIsSparedUntilItTakesSomething(t *testing.T) {
-	n := newNode()
-	n.live(Interval, nil)
-	n.syncs[0]()
-	if n.live(idleInterval/2, nil); len(n.syncs) != 1 {
-		t.Fatalf("%d syncs while idle", len(n.syncs))
-	}
-	n.otherSyncs++
-	if n.live(Interval, nil); len(n.syncs) != 2 {
-		t.Fatalf("%d syncs after a write", len(n.syncs))
-	}
-}
-
 func TestANodeThatCannotSyncFallsSilent(t *testing.T) {
 	n := newNode()
 	n.live(stuckAfter+2*Interval, nil)
-	n.announced = nil
-	if n.live(time.Second, nil); len(n.announced) > 0 {
+	n.beats = 0
+	if n.live(time.Second, nil); n.beats > 0 {
 		t.Error("it still beats")
-	}
-}
-
-func TestAPeerThatHeardFurtherShowsTheDiskToBeOld(t *testing.T) {
-	for _, c := range []struct {
-		heardRun, generation uint64
-		old                  bool
-	}{{thisRun, diskGeneration, false}, {thisRun, diskGeneration + 1, true}, {thisRun - 1, diskGeneration + 1, false}} {
-		n := newNode()
-		if n.live(time.Second, &wire.Beat{Run: 20, HeardRun: c.heardRun, EarlierGeneration: c.generation}); n.old != c.old {
-			t.Errorf("%+v: old is %v", c, n.old)
-		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/folder"
+	"github.com/ledgerline/ledgerline/internal/marker"
 )
 
 // Config describes a local cluster.
@@ -193,6 +194,12 @@ func (c *Cluster) Running(i int) bool { return c.process(i).running() }
 
 // Kill ends a node as a crash would, and waits until it is gone.
 func (c *Cluster) Kill(i int) { c.process(i).end(syscall.SIGKILL) }
+
+// PowerOff is Kill, after which the machine's memory has nothing to say of the node's disk.
+func (c *Cluster) PowerOff(i int) {
+	c.Kill(i)
+	marker.Remove("", c.process(i).Dir)
+}
 
 // Terminate asks a node to stop, and waits until it is gone.
 func (c *Cluster) Terminate(i int) { c.process(i).end(syscall.SIGTERM) }

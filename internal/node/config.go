@@ -18,6 +18,8 @@ type Config struct {
 	Name string
 	Zone string
 	Dir  string
+	// RunDir holds the node's marker. The default is marker.DefaultDir.
+	RunDir string
 	// FS, unless nil, holds the log and the data in place of the real disk, for tests.
 	FS vfs.FS
 

@@ -90,6 +90,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	var disk budget.Disk
 	var h *host.Host
 	h = host.New(host.Config{
+		Address: self.Node.Address, Marker: n.marker, Superseded: func(by string) { end(superseded{self, by, n.dialer}) },
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold,
 		Damage: slices.Concat(n.folder.Damage, engine.Damage()),
 		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
@@ -159,6 +160,9 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	stopHost()
 	if err := g.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		return err
+	}
+	if _, ok := errors.AsType[superseded](context.Cause(ctx)); ok {
+		n.marker.Forget() // The other process may have gone on with any of the replicas.
 	}
 	return context.Cause(ctx)
 }

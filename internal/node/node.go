@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/audit"
 	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/folder"
+	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/server"
 	"github.com/ledgerline/ledgerline/internal/transport"
 	"github.com/ledgerline/ledgerline/internal/version"
@@ -36,6 +37,7 @@ var errReplaced = errors.New("this store has been replaced")
 type node struct {
 	Config
 	folder    *folder.Folder
+	marker    *marker.Marker
 	dialer    *transport.Dialer
 	transport *transport.Transport
 	server    *server.Server
@@ -57,7 +59,12 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	for {
-		if err := runStore(ctx, cfg); !errors.Is(err, errReplaced) {
+		err := runStore(ctx, cfg)
+		if s, ok := errors.AsType[superseded](err); ok {
+			if !s.standBy(ctx, cfg.Log) {
+				return nil
+			}
+		} else if !errors.Is(err, errReplaced) {
 			return err
 		}
 	}
@@ -69,7 +76,9 @@ func runStore(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer f.Close()
-	err = (&node{Config: cfg, folder: f}).run(ctx)
+	mark, release := openMarker(cfg, f)
+	defer release()
+	err = (&node{Config: cfg, folder: f, marker: mark}).run(ctx)
 	if errors.Is(err, errReplaced) {
 		aside, err := f.Retire()
 		if err != nil {
@@ -78,6 +87,19 @@ func runStore(ctx context.Context, cfg Config) error {
 		cfg.Log.Warn("the cluster has replaced this store, so the node rejoins with an empty one", "old_store", aside)
 	}
 	return err
+}
+
+// openMarker falls back on a marker that lasts only as long as the process.
+func openMarker(cfg Config, f *folder.Folder) (mark *marker.Marker, release func()) {
+	mark, release, err := marker.Open(cfg.RunDir, cfg.Dir)
+	if err != nil {
+		cfg.Log.Warn("there is no marker in memory, so after each restart this node will need to hear from its peers; see --run-dir", "reason", err)
+		mark, release = &marker.Marker{}, func() {}
+	}
+	if f.Created {
+		mark.Begin(f.Store, 0)
+	}
+	return mark, release
 }
 
 // run opens the ports, and keeps them open for as long as the node lives.

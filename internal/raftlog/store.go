@@ -60,6 +60,7 @@ type Store struct {
 	syncer struct {
 		sync.Mutex
 		active *segment
+		onSync func(durable uint64)
 		idle   frame // buffers for the frame after next
 	}
 
@@ -126,6 +127,16 @@ func (s *Store) Logs() []*Log {
 // Backlog returns how many bytes are submitted and not yet durable. Submit
 // never blocks, so the owner must bound this by taking on less work.
 func (s *Store) Backlog() int64 { return s.backlog.Load() }
+
+// Durable returns the position up to which the log is synced. It only grows, also from one Open to the next.
+func (s *Store) Durable() uint64 { return s.durable.Load() }
+
+// OnSync has f told of each new Durable, before anybody else is.
+func (s *Store) OnSync(f func(durable uint64)) {
+	s.syncer.Lock()
+	defer s.syncer.Unlock()
+	s.syncer.onSync = f
+}
 
 // Stats returns the counters.
 func (s *Store) Stats() Stats {
@@ -213,6 +224,9 @@ func (s *Store) write(f *frame) (err error) {
 	size := len(f.bytes)
 	if f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes); err != nil {
 		return err
+	}
+	if s.syncer.onSync != nil {
+		s.syncer.onSync(uint64(f.start) + uint64(size))
 	}
 	s.durable.Store(uint64(f.start) + uint64(size))
 	s.backlog.Add(int64(-size))

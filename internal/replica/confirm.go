@@ -54,7 +54,7 @@ func (t *term) startConfirm() {
 		c.waiting[i].index = commit
 	}
 	r.set.Counters.Confirms.Add(1)
-	for _, v := range r.applied.Group.Voters {
+	for _, v := range r.voters() {
 		if v.Replica != r.id {
 			r.sendRound(v, t.number, c.round)
 		}
@@ -77,8 +77,8 @@ func (t *term) tenure() *wire.Tenure {
 	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
 		return nil
 	}
-	tenure := &wire.Tenure{Term: t.number, Followers: make([]uint64, 0, len(t.r.applied.Group.Voters))}
-	for _, v := range t.r.applied.Group.Voters {
+	tenure := &wire.Tenure{Term: t.number, VectorHash: t.r.rejoin.Hash(), Followers: make([]uint64, 0, len(t.r.voters()))}
+	for _, v := range t.r.voters() {
 		if v.Replica != t.r.id {
 			tenure.Followers = append(tenure.Followers, v.Replica)
 		}
@@ -88,36 +88,44 @@ func (t *term) tenure() *wire.Tenure {
 
 // Terms shows the terms of a node's replicas to any goroutine, so that a
 // follower's part in a round waits for no lane. A term is shown before any vote
-// or acknowledgement in it is sent, and none is shown from behind the gate.
+// or acknowledgement in it is sent, and a crash vector before any answer that has it.
+// A replica that takes no part in Raft shows nothing.
 type Terms struct {
 	mu        sync.RWMutex
-	byReplica map[uint64]uint64
+	byReplica map[uint64]shownTerm
 }
+
+type shownTerm struct{ term, vectorHash uint64 }
 
 // Answer turns a round's question into a follower's answer, and reports whether it has one.
 func (ts *Terms) Answer(m *wire.Confirm) bool {
 	ts.mu.RLock()
-	current, shown := ts.byReplica[m.To]
+	shown, ok := ts.byReplica[m.To]
 	ts.mu.RUnlock()
-	m.From, m.To, m.Ack, m.Current = m.To, m.From, true, current
-	return shown
+	m.From, m.To, m.Ack = m.To, m.From, true
+	m.Current, m.VectorHash = shown.term, shown.vectorHash
+	return ok
 }
 
 func (r *replica) showTerm() {
 	ts := r.set.Terms
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if ts.byReplica == nil {
-		ts.byReplica = map[uint64]uint64{}
-	}
-	if ts.byReplica[r.id], _, _ = r.log.HardState(); r.closed || r.gate.shut() {
+	if r.closed || !r.rejoin.InRaft() {
 		delete(ts.byReplica, r.id)
+		return
 	}
+	if ts.byReplica == nil {
+		ts.byReplica = map[uint64]shownTerm{}
+	}
+	term, _, _ := r.log.HardState()
+	ts.byReplica[r.id] = shownTerm{term, r.rejoin.Hash()}
 }
 
-func (r *replica) confirmed(m *wire.Confirm) {
+func (r *replica) confirmed(from uint32, m *wire.Confirm) {
 	switch t := r.term; {
 	case t == nil || m.Term != t.number:
+	case !r.heeds(from, m.VectorHash, m.From, m.To):
 	case m.Current > t.number:
 		r.enterTerm(m.Current)
 	default:

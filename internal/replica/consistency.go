@@ -103,7 +103,7 @@ func (t *term) checkIsDue(now time.Duration) bool {
 	if !unfinished && t.Wall().Sub(time.Unix(found.GetCheckedAt(), 0)).Abs() < t.r.set.Checks.interval() {
 		return false
 	}
-	return !slices.ContainsFunc(applied.Group.Voters, func(v *api.Member) bool { return !t.caughtUp(v.Replica) })
+	return !slices.ContainsFunc(t.r.voters(), func(v *api.Member) bool { return !t.caughtUp(v.Replica) })
 }
 
 func (t *term) compare(c *comparison) {
@@ -155,7 +155,7 @@ func (t *term) gatherChecksums(c *comparison, now time.Duration) {
 
 func (t *term) conclude(c *comparison) {
 	c.judged = true
-	verdict := judge(t.r.applied.Group.Voters, c.sums)
+	verdict := judge(t.r.voters(), c.sums)
 	verdict.From, verdict.At = c.from, t.Wall().Unix()
 	result := verdict.Result
 	if result.Differs() {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/internal/rejoin"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
 	case raftpb.MsgPreVoteResp:
 		r.learnOfChange(w)
 	case raftpb.MsgTimeoutNow:
-		if r.gate != nil || r.set.stopping {
+		if !r.normal() || r.set.stopping {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -101,12 +102,12 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		}
 		return
 	}
-	candidate := position{w.LogTerm, w.Index}
-	if r.gate != nil && candidate.before(r.gate.floor()) {
+	candidate := rejoin.Position{Term: w.LogTerm, Index: w.Index}
+	if !r.rejoin.MayVoteFor(candidate) {
 		return
 	}
 	r.step(r.decode(w))
-	if !candidate.before(r.lastEntry()) {
+	if !candidate.Before(r.lastEntry()) {
 		r.campaignAt = max(r.campaignAt, now+r.backoff) // Give it time to win.
 	} else if preVote && r.backoff == campaignWait {
 		r.campaign() // It cannot win, and this replica can.
@@ -177,7 +178,7 @@ func (r *replica) leaderLost(step time.Duration) {
 // rank returns how many live voters should campaign before this one. The
 // preferred leader is first; the rest rotate by shard, to share a dead node's load.
 func (r *replica) rank() int {
-	voters := r.applied.Group.Voters
+	voters := r.voters()
 	preferred := r.set.View().Shard(r.shard).GetPreferredLeader()
 	if preferred == r.set.Self {
 		return 0
@@ -206,7 +207,7 @@ func (r *replica) tickFollower(now time.Duration) {
 }
 
 func (r *replica) campaign() {
-	if r.gate != nil {
+	if !r.normal() {
 		return
 	}
 	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(r.backoff)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -31,17 +32,6 @@ const (
 
 	unsealed = math.MaxUint64
 )
-
-func confState(g *wire.Group) *raftpb.ConfState {
-	state := &raftpb.ConfState{}
-	for _, m := range g.GetVoters() {
-		state.Voters = append(state.Voters, m.Replica)
-	}
-	for _, m := range g.GetLearners() {
-		state.Learners = append(state.Learners, m.Replica)
-	}
-	return state
-}
 
 func groupChange(e *raftpb.Entry) (*raftpb.ConfChange, *wire.GroupChange) {
 	cc, change := &raftpb.ConfChange{}, &wire.GroupChange{}
@@ -68,7 +58,9 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 		group.Removed = memberOf(old.Voters, change.Member.Replica)
 	}
 	r.applied.Group = group
-	r.raft.ApplyConfChange(cc)
+	if !r.rejoin.IsGivenUp(change.Member.Replica) && len(r.voters()) > 0 {
+		r.raft.ApplyConfChange(cc)
+	}
 	r.probing = true
 	if r.term != nil {
 		r.term.changing, r.term.sealedAt = false, unsealed
@@ -76,7 +68,7 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 }
 
 // changesAfter returns whom the entries after an index make voters, and whom they remove.
-func (r *replica) changesAfter(index uint64) (promoted []*wire.GroupChange, removed []uint64) {
+func (r *replica) changesAfter(index uint64) (changes rejoin.Changes) {
 	for next := index + 1; next <= r.log.LastIndex(); {
 		entries, err := r.log.Entries(next, r.log.LastIndex()+1, 1<<20)
 		if err != nil {
@@ -86,15 +78,15 @@ func (r *replica) changesAfter(index uint64) (promoted []*wire.GroupChange, remo
 			if e.GetType() == raftpb.EntryConfChange {
 				switch cc, change := groupChange(e); cc.GetType() {
 				case raftpb.ConfChangeAddNode:
-					promoted = append(promoted, change)
+					changes.Promoted = append(changes.Promoted, change)
 				case raftpb.ConfChangeRemoveNode:
-					removed = append(removed, change.Member.Replica)
+					changes.Removed = append(changes.Removed, change.Member.Replica)
 				}
 			}
 		}
 		next += uint64(len(entries))
 	}
-	return promoted, removed
+	return changes
 }
 
 // move takes the next step towards what the catalog wants, if there is one.
@@ -115,7 +107,7 @@ func (t *term) move(now time.Duration) {
 			t.change(raftpb.ConfChangeAddLearnerNode, m, plan)
 		case !m.Leaving && learner && t.caughtUp(m.Replica):
 			t.change(raftpb.ConfChangeAddNode, m, plan)
-		case !m.Leaving, voter && !t.canSpare(m, plan):
+		case !m.Leaving, voter && !r.rejoin.IsGivenUp(m.Replica) && !t.canSpare(m, plan):
 			continue
 		case m.Replica == r.id:
 			t.handOver(now, t.successor(plan))
@@ -172,7 +164,7 @@ func (t *term) canSpare(m *api.Member, plan *api.Shard) bool {
 			staying++
 		}
 	}
-	for _, v := range t.r.applied.Group.Voters {
+	for _, v := range t.r.voters() {
 		if v.Replica != m.Replica {
 			left++
 			if t.caughtUp(v.Replica) {
@@ -213,13 +205,8 @@ func (t *term) handOver(now time.Duration, to *api.Member) {
 }
 
 func (r *replica) report() *wire.Report {
-	if r.gate != nil {
-		if nodes := slices.DeleteFunc(r.waitingFor(), r.awaitsCatalog); len(nodes) > 0 || r.gate.shut() {
-			return &wire.Report{Shard: r.shard, WaitingFor: nodes}
-		}
-	}
-	if node := r.awaitedWitness(); node != 0 && r.leader == 0 {
-		return &wire.Report{Shard: r.shard, WaitingFor: []uint32{node}}
+	if !r.normal() {
+		return r.reportWaiting()
 	}
 	t := r.term
 	if t == nil || t.leader == nil {
@@ -242,6 +229,11 @@ func (r *replica) report() *wire.Report {
 		}
 		if settled && (len(report.Removed) > 0 || len(plan.Members) == len(group.Voters)) {
 			report.SettledVersion = plan.Version
+		}
+	}
+	for _, m := range t.View().Shard(r.shard).GetMembers() {
+		if r.rejoin.IsGivenUp(m.Replica) && !m.GivenUp {
+			report.GivenUp = append(report.GivenUp, m.Replica)
 		}
 	}
 	t.leader.Report(report)

@@ -21,7 +21,7 @@ type outgoing struct {
 
 func (r *replica) sendRaft(m *raftpb.Message) {
 	node := r.nodeOf(m.GetTo())
-	if node == 0 {
+	if node == 0 || !r.rejoin.InRaft() {
 		return
 	}
 	out := &r.set.scratch

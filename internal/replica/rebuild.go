@@ -9,7 +9,7 @@ import (
 )
 
 // A replica that cannot trust its own state gives it up, and is rebuilt under its own id.
-// It is closed, and opened again behind the gate with an empty log and an empty space,
+// It is closed, and opened again to recover, with an empty log and an empty space,
 // as one that has forgotten everything but its term and vote. Its leader still counts on
 // what it once acknowledged; the next heartbeat shows that, and forces a new term. The
 // leader of that term finds the log empty, and sends a snapshot.
@@ -48,15 +48,15 @@ func (s *Set) Rebuild(shard uint32, reason string) bool {
 	return true
 }
 
-// reopen puts a new replica, behind the gate, in the place of a closed one.
+// reopen puts a new replica, which must recover, in the place of a closed one.
 func (s *Set) reopen(closed *replica) *replica {
-	r := open(s, closed.log, closed.meta, false)
+	r := open(s, closed.log, closed.meta)
 	s.byShard[r.shard], s.replicas[slices.Index(s.replicas, closed)] = r, r
 	return r
 }
 
 func (r *replica) soleVoter() bool {
-	voters := r.applied.Group.Voters
+	voters := r.voters()
 	return len(voters) == 1 && voters[0].Replica == r.id
 }
 

@@ -13,7 +13,7 @@ import (
 // engine, may fail to name what is the shard's last copy. So a replica that has lost its state
 // takes an orphan that lists it as a member: any whole state is one that its shard has committed.
 
-// Recover opens the replicas that the last run left, behind the gate, and deletes the spaces that none of them needs.
+// Recover opens the replicas that the last run left, and deletes the spaces that none of them needs.
 func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard uint32) *Set) {
 	site := setOf(api.CatalogShard)
 	found := findSpaces(site.Engine)
@@ -64,13 +64,13 @@ func (s *Set) recover(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 		}
 		log.SetMeta(wire.Encode(meta))
 	}
-	s.add(log, meta, false)
+	s.add(log, meta)
 }
 
 // recoverFromState opens a replica that has lost its whole log, if its state is there.
 func (s *Set) recoverFromState(sh *api.Shard, m *api.Member, version uint64, found spaces) {
 	if orphan := found.adopt(m.Replica); orphan != nil {
-		s.add(s.Logs.Create(m.Replica), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version}, false)
+		s.add(s.Logs.Create(m.Replica), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version})
 	}
 }
 

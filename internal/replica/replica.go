@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -35,9 +36,8 @@ type replica struct {
 	dirty   bool
 	closed  bool
 
-	gate    *gate // nil once the replica is known to have forgotten nothing
-	term    *term // nil unless it leads
-	pledges pledges
+	term *term // nil unless it leads
+	rejoining
 	election
 	requests
 	incoming *incoming
@@ -45,17 +45,11 @@ type replica struct {
 	mendAt   time.Duration
 }
 
-func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta, whole bool) *replica {
+func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.load()
 	r.align()
-	r.pledges.held, r.pledges.ticket = map[uint64]*wire.Pledge{}, r.unique()
-	if !whole {
-		r.gate = &gate{answers: map[uint64]*wire.GateAnswer{}, promoted: map[uint64][]*wire.GroupChange{}}
-		// The last run may have applied these, for the commit index is not synced by itself.
-		_, _, commit := log.HardState()
-		r.gate.promoted[r.id], _ = r.changesAfter(max(commit, r.applied.Index))
-	}
+	r.resume()
 	r.startRaft()
 	return r
 }
@@ -120,16 +114,7 @@ func (r *replica) touch() {
 }
 
 // step passes a message to Raft, which refuses only those from strangers.
-// All of them come this way, so here a pledge is kept.
 func (r *replica) step(m *raftpb.Message) {
-	if r.ignores(m.GetFrom()) {
-		// Entering a term promises nothing, and a deposed leader may hear of it from nobody else.
-		proposed := m.GetType() == raftpb.MsgPreVote || m.GetType() == raftpb.MsgPreVoteResp
-		if !proposed && m.GetTerm() > r.raft.BasicStatus().GetTerm() {
-			r.enterTerm(m.GetTerm())
-		}
-		return
-	}
 	_ = r.raft.Step(m)
 	r.touch()
 	if r.term != nil && m.GetTerm() > r.term.number && r.raft.BasicStatus().RaftState != raft.StateLeader {
@@ -141,30 +126,16 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
 		r.receiveMend(from, body.Mend)
-		return
-	case *wire.Envelope_GateQuery:
-		r.answerGate(from, body.GateQuery)
-	case *wire.Envelope_GateAnswer:
-		r.gateAnswered(body.GateAnswer)
-	case *wire.Envelope_PledgeStep:
-		if body.PledgeStep.To == r.id {
-			r.receiveStep(from, body.PledgeStep)
-		}
-	}
-	if r.gate.shut() {
-		return
-	}
-	switch body := e.Body.(type) {
 	case *wire.Envelope_Raft:
-		if body.Raft.To == r.id {
+		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) {
 			r.receiveRaft(from, body.Raft)
 		}
 	case *wire.Envelope_Confirm:
 		if body.Confirm.To == r.id {
-			r.confirmed(body.Confirm)
+			r.confirmed(from, body.Confirm)
 		}
 	case *wire.Envelope_SnapshotChunk:
-		if body.SnapshotChunk.To == r.id {
+		if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
 			r.receiveChunk(from, body.SnapshotChunk)
 		}
 	case *wire.Envelope_Checksum:
@@ -172,6 +143,16 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 	case *wire.Envelope_SnapshotAck:
 		if r.term != nil {
 			r.term.chunkAcked(body.SnapshotAck)
+		}
+	case *wire.Envelope_RejoinQuery:
+		r.answerRejoin(from, body.RejoinQuery)
+	case *wire.Envelope_RejoinAnswer:
+		if body.RejoinAnswer.To == r.id {
+			r.rejoinAnswered(body.RejoinAnswer)
+		}
+	case *wire.Envelope_CrashVector:
+		if body.CrashVector.To == r.id {
+			r.receiveVector(from, body.CrashVector, e.VectorHash)
 		}
 	}
 }
@@ -182,12 +163,7 @@ func (r *replica) tick() {
 	r.tickIncoming(now)
 	r.tickHashing(now)
 	r.tickMend(now)
-	if r.gate != nil {
-		r.tickGate(now)
-	}
-	if now >= r.pledges.retryAt {
-		r.reviewPledges()
-	}
+	r.tickRejoin(now)
 	if r.term != nil {
 		r.term.tick(now)
 	} else {
@@ -207,17 +183,12 @@ func (r *replica) flush() {
 	if ready.SoftState != nil {
 		r.roleChanged(ready.SoftState)
 	}
-	var votes []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
-			r.store(m, ready.MustSync, votes)
+			r.store(m, ready.MustSync)
 		case raftpb.MsgStorageApply:
 			r.apply(m)
-		case raftpb.MsgVote:
-			// A candidate's term is synced before anyone hears of it, so that
-			// the gate's answers cover every vote that was ever cast.
-			votes = append(votes, m)
 		case raftpb.MsgSnap:
 			if r.term != nil {
 				r.term.sendSnapshot(m.GetTo())
@@ -249,12 +220,12 @@ func (r *replica) member(id uint64) *api.Member {
 }
 
 func (r *replica) send(node uint32, e *wire.Envelope) {
-	e.ToShard, e.FromShard = r.shard, r.shard
+	e.ToShard, e.FromShard, e.VectorHash = r.shard, r.shard, r.rejoin.Hash()
 	r.set.Send(node, e)
 }
 
-func (r *replica) lastEntry() position {
+func (r *replica) lastEntry() rejoin.Position {
 	index := r.log.LastIndex()
 	term, _ := r.log.Term(index) // The last entry's term is always kept.
-	return position{term, index}
+	return rejoin.Position{Term: term, Index: index}
 }

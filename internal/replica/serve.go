@@ -69,7 +69,7 @@ func (r *replica) serve(req *shard.Request) {
 		}
 		r.served = append(r.served, req)
 		r.term.leader.Serve(req)
-	case r.gate != nil:
+	case !r.normal():
 		req.Fail(notLeader(r.shard, 0))
 	case r.machine.Follow(env{r, func() bool { return !r.closed }}, req):
 		r.followed = append(r.followed, req)

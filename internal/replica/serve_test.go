@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lane"
+	"github.com/ledgerline/ledgerline/internal/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -22,7 +23,7 @@ func (stoppedClock) Now() time.Duration { return 0 }
 func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 	l := new(lane.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{set: NewSet(Site{Lane: l}), machine: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), machine: holder{}}
 	ask := func() (refusal *api.Error) {
 		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
 		return refusal
@@ -46,7 +47,7 @@ func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) {
 	l := new(lane.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{set: NewSet(Site{Lane: l}), machine: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), machine: holder{}}
 	hungUp := false
 	fill := func(account uint64) (taken int) {
 		for ; ; taken++ {

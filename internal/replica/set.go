@@ -10,8 +10,7 @@
 //	apply.go       applying entries, and saving what they led to
 //	message.go     Raft's messages on the wire
 //	election.go    when to campaign and to send heartbeats; idle shards are silent
-//	gate.go        the restart rule
-//	pledge.go      how the gate does without a voter that is away
+//	rejoin.go      carrying out the restart rule
 //	term.go        leading: proposals, and how the followers are doing
 //	confirm.go     making sure that a leader still leads, for reads
 //	serve.go       requests, their deadlines, and who answers them
@@ -39,6 +38,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/kv"
 	"github.com/ledgerline/ledgerline/internal/lane"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/rejoin"
 	"github.com/ledgerline/ledgerline/internal/route"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -49,8 +49,14 @@ import (
 type Site struct {
 	// Node sends an envelope to another node by encoding it at once.
 	route.Node
-	Self     uint32
-	Run      uint64
+	Self uint32
+	Run  uint64
+	// FirstRun says that no earlier run of this store can have held a replica.
+	FirstRun bool
+	// Incarnation stays the same from one run to the next only if the log is known not to have gone back.
+	Incarnation uint64
+	// Address is where the node listens.
+	Address  string
 	Lane     *lane.Lane
 	Router   *route.Router
 	Logs     *raftlog.Writer
@@ -68,6 +74,8 @@ type Site struct {
 	Checks     CheckOptions
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
+	// Superseded says that the process at an address has recovered from a copy of this node's disk.
+	Superseded func(address string)
 	// Fatal stops the node, and does not return.
 	Fatal func(error)
 }
@@ -97,7 +105,6 @@ type Set struct {
 	warmer     warmer
 	checkAt    time.Duration // no routine consistency check begins before this
 	stopping   bool
-	oldDisk    bool
 	scratch    outgoing
 	lent       lent
 	summaries  summaries
@@ -107,8 +114,8 @@ type Set struct {
 func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
 
 // Prune removes the replicas that a view no longer lists. The view must be on
-// disk. Otherwise a restart could bring one back, empty, to answer at the gate
-// as if it had never held anything.
+// disk. Otherwise a restart could bring one back, empty, to answer a recovering
+// replica as if it had never held anything.
 func (s *Set) Prune(saved *topology.View) {
 	for _, r := range slices.Clone(s.replicas) {
 		// The saved view can be older than the one that created the replica.
@@ -140,16 +147,20 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 		log.Reset(1, 1)
 		log.SetHardState(1, 0, 1)
 	}
-	meta.Damaged = m.Run != s.Run && s.LogDamaged // All its records may have been in a gap.
-	if meta.Damaged {
+	// One that was made for an earlier run may have lived in it, and been forgotten.
+	switch {
+	case m.Run == s.Run || s.FirstRun:
+		meta.NormalIn = s.Incarnation
+	case s.LogDamaged:
+		meta.Damaged = true // All its records may have been in a gap.
 		s.mustHaveOthers(sh.Id)
 	}
 	log.SetMeta(wire.Encode(meta))
-	s.add(log, meta, m.Run == s.Run) // One that was made for an earlier run may have lived in it, and been forgotten.
+	s.add(log, meta)
 }
 
-func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta, whole bool) {
-	r := open(s, log, meta, whole)
+func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) {
+	r := open(s, log, meta)
 	s.byShard[r.shard] = r
 	at, _ := slices.BinarySearchFunc(s.replicas, r, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
 	s.replicas = slices.Insert(s.replicas, at, r)
@@ -174,26 +185,36 @@ func (s *Set) newSpace() uint64 { return s.Lane.Rand().Uint64()>>1 | 1 }
 // Receive takes an envelope from another replica of the same shard.
 func (s *Set) Receive(from uint32, e *wire.Envelope) {
 	r := s.byShard[e.ToShard]
-	if q := e.GetGateQuery(); q != nil && (r == nil || r.id != q.To) {
-		s.answerForStranger(from, e.ToShard, q)
+	if q := e.GetRejoinQuery(); q != nil && (r == nil || r.id != q.To) {
+		s.answerForAbsent(from, e.ToShard, q)
 	} else if r != nil {
 		r.receive(from, e)
 	}
 }
 
-// PeerChanged starts elections for the shards that a node led if it has just
-// gone down, and makes or ends the pledges about it.
-func (s *Set) PeerChanged(node uint32, wentDown bool) {
+// PeerDown starts elections for the shards that a node led.
+func (s *Set) PeerDown(node uint32) {
 	for _, r := range s.replicas {
-		if wentDown {
-			r.peerDown(node)
-		}
-		r.reviewPledges()
+		r.peerDown(node)
 	}
 }
 
-// DiskIsOld notes that this disk is known to be old.
-func (s *Set) DiskIsOld() { s.oldDisk = true }
+// GiveUp carries out an operator's word in the catalog's own replica, which cannot wait to hear it from the catalog.
+func (s *Set) GiveUp(lost *wire.Lost) {
+	if r := s.byShard[api.CatalogShard]; r != nil {
+		r.giveUp(lost.Includes)
+	}
+}
+
+// HeedGiveUps carries out the operator's words that the node's view has.
+func (s *Set) HeedGiveUps() {
+	for _, r := range s.replicas {
+		members := s.View().Shard(r.shard).GetMembers()
+		if slices.ContainsFunc(members, (*api.Member).GetGivenUp) {
+			r.giveUp(func(m *api.Member) bool { return memberOf(members, m.Replica).GetGivenUp() })
+		}
+	}
+}
 
 // Stop makes every replica hand its leadership over.
 func (s *Set) Stop() { s.stopping = true }
@@ -207,10 +228,11 @@ func (s *Set) CanHandOver() bool {
 	})
 }
 
-// AtGate reports whether some replica is behind a shut gate, and waits for no node that is down.
-func (s *Set) AtGate() bool {
+// Asking reports whether some replica is recovering, and waits for no node that is down.
+func (s *Set) Asking() bool {
 	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
-		return r.gate.shut() && !slices.ContainsFunc(r.waitingFor(), func(node uint32) bool { return s.Peer(node).Down })
+		down := func(m *api.Member) bool { return s.Peer(m.Node).Down }
+		return r.rejoin.Phase() == rejoin.Recovering && !slices.ContainsFunc(r.rejoin.WaitingFor(r.facts()), down)
 	})
 }
 

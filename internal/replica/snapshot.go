@@ -45,6 +45,7 @@ type transfer struct {
 // incoming is the receiver's side.
 type incoming struct {
 	id, spaceID uint64
+	from        uint64
 	filler      kv.Filler
 	applied     *wire.Applied // from the first chunk
 	sequence    uint64        // of the next chunk
@@ -52,8 +53,8 @@ type incoming struct {
 	writing     bool
 }
 
-func describe(a *wire.Applied) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(a.Term), ConfState: confState(a.Group)}}
+func (r *replica) describe(a *wire.Applied) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(a.Term), ConfState: r.confState(a.Group)}}
 }
 
 // NeedsLog reports whether a live follower has yet to be sent an entry in the log's
@@ -157,7 +158,7 @@ func (t *term) transferTo(id uint64) *transfer {
 // tickTransfers sits out a short silence, which a long transfer is likely to meet.
 func (t *term) tickTransfers(now time.Duration) {
 	for _, tr := range slices.Clone(t.transfers) {
-		if now-tr.ackedAt > chunkTimeout || t.r.ignores(tr.to) {
+		if now-tr.ackedAt > chunkTimeout {
 			t.finishTransfer(tr, raft.SnapshotFailure)
 		} else if tr.chunk != nil && now-tr.sentAt > chunkTimeout/20 {
 			t.sendChunk(tr)
@@ -189,7 +190,7 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 	if chunk.Sequence == 0 && (r.incoming == nil || r.incoming.id != chunk.Transfer) {
 		r.abandonIncoming()
 		id := r.set.newSpace()
-		r.incoming = &incoming{id: chunk.Transfer, spaceID: id, filler: r.set.Engine.Fill(id), applied: &wire.Applied{}}
+		r.incoming = &incoming{id: chunk.Transfer, from: chunk.From, spaceID: id, filler: r.set.Engine.Fill(id), applied: &wire.Applied{}}
 	}
 	in := r.incoming
 	switch {
@@ -240,7 +241,7 @@ func (r *replica) offerSnapshot(from uint32, last *wire.SnapshotChunk) {
 	applied := r.incoming.applied
 	r.sender, r.senderNode = last.From, from
 	r.flush()
-	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &last.From, To: &r.id, Term: &last.Term, Snapshot: describe(applied)})
+	r.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &last.From, To: &r.id, Term: &last.Term, Snapshot: r.describe(applied)})
 	r.flush()
 	r.abandonIncoming()
 }

@@ -8,10 +8,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/rejoin"
 )
 
 // store writes to the log, and holds back the messages that depend on it.
-func (r *replica) store(m *raftpb.Message, mustSync bool, votes []*raftpb.Message) {
+func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	if m.Snapshot != nil {
 		r.install(m.Snapshot)
 	}
@@ -24,14 +25,14 @@ func (r *replica) store(m *raftpb.Message, mustSync bool, votes []*raftpb.Messag
 	if len(m.Entries) > 0 {
 		r.log.Append(m.Entries)
 	}
-	if r.gate != nil {
-		r.checkFloor()
+	if r.rejoin.Phase() == rejoin.CatchingUp {
+		r.advanceRejoin()
 	}
 	if mustSync || m.Snapshot != nil {
 		r.awaitSync()
 	}
 	if last := len(r.syncing) - 1; last >= 0 {
-		r.syncing[last] = append(append(r.syncing[last], m.Responses...), votes...)
+		r.syncing[last] = append(r.syncing[last], m.Responses...)
 	} else {
 		r.deliver(m.Responses)
 	}
@@ -68,7 +69,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	// The stored commit index is only a hint: it is not synced by itself.
 	term, vote, commit := s.log.HardState()
 	commit = max(min(commit, s.log.LastIndex()), s.applied.Index)
-	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}, confState(s.applied.Group), nil
+	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}, s.confState(s.applied.Group), nil
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -108,5 +109,5 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	if s.set.transfers >= maxTransfers {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return describe(s.applied), nil
+	return s.describe(s.applied), nil
 }

@@ -145,9 +145,8 @@ func (t *term) applied(result any) {
 	}
 }
 
-// holdAck keeps an entry from committing before the leader has synced it. The
-// gate needs that: a follower's acknowledgement can outlive its disk, and then
-// the leader's copy is the one that the follower is sure to be told of.
+// holdAck keeps an entry from committing before the leader has synced it. The leader
+// could not apply it sooner, and reads, which wait for all that is committed, would wait for its disk.
 func (t *term) holdAck(ack *wire.RaftMessage) bool {
 	early := ack.Term == t.number && !ack.Reject && ack.Index > t.synced
 	if early {
@@ -258,12 +257,12 @@ func (t *term) tick(now time.Duration) {
 }
 
 func (t *term) alive(id uint64) bool {
-	return id == t.r.id || !t.r.set.Peer(t.r.nodeOf(id)).Down && !t.r.ignores(id)
+	return id == t.r.id || !t.r.set.Peer(t.r.nodeOf(id)).Down && !t.r.rejoin.IsGivenUp(id)
 }
 
 // majority reports whether a majority of the voters is in some set.
 func (t *term) majority(in func(id uint64) bool) bool {
-	voters, n := t.r.applied.Group.Voters, 0
+	voters, n := t.r.voters(), 0
 	for _, v := range voters {
 		if in(v.Replica) {
 			n++

@@ -67,7 +67,10 @@ func (r *Router) weigh(c *call) {
 	}
 	agreeing := 1 // the leader
 	for _, follower := range a.tenure.Followers {
-		if slices.ContainsFunc(a.answers, func(m *wire.Confirm) bool { return m.From == follower && m.Current <= a.tenure.Term }) {
+		agrees := func(m *wire.Confirm) bool {
+			return m.From == follower && m.Current <= a.tenure.Term && m.VectorHash == a.tenure.VectorHash
+		}
+		if slices.ContainsFunc(a.answers, agrees) {
 			agreeing++
 		}
 	}

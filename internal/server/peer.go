@@ -64,7 +64,7 @@ func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error)
 	return found, nil
 }
 
-func (p peer) GiveUp(_ context.Context, lost *wire.LostNodes) (*emptypb.Empty, error) {
+func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error) {
 	b, err := p.attached()
 	if err != nil {
 		return nil, err
@@ -72,9 +72,7 @@ func (p peer) GiveUp(_ context.Context, lost *wire.LostNodes) (*emptypb.Empty, e
 	if lost.Cluster != b.Host.View().Cluster {
 		return nil, api.Errorf(api.Error_INVALID, "this node belongs to another cluster")
 	}
-	for _, node := range lost.Nodes {
-		p.Log.Warn("an operator has given up a node", "peer", node)
-		b.Host.GiveUp(node)
-	}
+	p.Log.Warn("an operator has given up replicas", "of_nodes", lost.Nodes, "and", lost.Replicas)
+	b.Host.GiveUp(lost)
 	return &emptypb.Empty{}, nil
 }

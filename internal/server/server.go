@@ -58,7 +58,7 @@ type Host interface {
 	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
 	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Reports() (reports []*wire.Report, replicas int)
-	GiveUp(node uint32)
+	GiveUp(*wire.Lost)
 	Started() bool
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 const (
 	surveyWidth   = 256
 	surveyTimeout = time.Second
+	giveUpTimeout = 5 * time.Second
 )
 
 func (s *Server) surveyStatus(ctx context.Context, view *topology.View) *api.StatusReply {
@@ -37,37 +39,52 @@ func (s *Server) inspect(ctx context.Context, cluster uint64, nodes []*api.Node)
 	})
 }
 
-// GiveUp gives up every store that has had the name and does not answer.
+// GiveUp tells the catalog's replicas, which may need that before they can do anything, and then the catalog.
 func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
 	b, _, err := a.authorize(ctx, access.AllTables, api.Grant_ADMIN)
 	if err != nil {
 		return nil, err
 	}
 	view := b.Host.View()
-	var named []*api.Node
-	for _, node := range view.Nodes() {
-		if node.Name == req.Node {
-			named = append(named, node)
+	lost := &wire.Lost{Cluster: view.Cluster}
+	for _, name := range req.Nodes {
+		if err := a.addLost(ctx, lost, view, name); err != nil {
+			return nil, err
 		}
 	}
-	if len(named) == 0 {
-		return nil, api.Errorf(api.Error_NOT_FOUND, "there is no node %q; status lists them", req.Node)
-	}
-	alive := a.inspect(ctx, view.Cluster, named)
-	lost := &wire.LostNodes{Cluster: view.Cluster}
-	for _, node := range named {
-		if _, ok := alive[node.Id]; !ok {
-			lost.Nodes = append(lost.Nodes, node.Id)
-		}
-	}
-	if len(lost.Nodes) == 0 {
-		return nil, api.Errorf(api.Error_INVALID, "node %q answers, so it is not lost; to remove it, drain it", req.Node)
+	if len(req.Nodes) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
 	}
 	told := survey(ctx, a.Server, view.Nodes(), func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
 		reply, err := peer.GiveUp(ctx, lost)
 		return reply, err == nil
 	})
-	return &api.GiveUpReply{NodesTold: uint32(len(told))}, nil
+	_, err = a.askCatalog(ctx, giveUpTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, lost), Recorded: err == nil}, nil
+}
+
+// addLost adds every store that has had a name and does not answer. Of one that does, it adds the damaged replicas that cannot rejoin.
+func (a admin) addLost(ctx context.Context, lost *wire.Lost, view *topology.View, name string) error {
+	named := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return n.Name != name })
+	if len(named) == 0 {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no node %q; status lists them", name)
+	}
+	before, alive := len(lost.Nodes)+len(lost.Replicas), a.inspect(ctx, view.Cluster, named)
+	for _, node := range named {
+		heard, answers := alive[node.Id]
+		if !answers {
+			lost.Nodes = append(lost.Nodes, node.Id)
+		}
+		for _, report := range heard.Reports {
+			if report.WaitingDamaged != 0 {
+				lost.Replicas = append(lost.Replicas, report.WaitingDamaged)
+			}
+		}
+	}
+	if len(lost.Nodes)+len(lost.Replicas) == before {
+		return api.Errorf(api.Error_INVALID, "node %q answers, so it is not lost; to remove it, drain it", name)
+	}
+	return nil
 }
 
 // survey asks nodes side by side, and returns the answers that it got, by node.

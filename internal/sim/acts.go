@@ -45,7 +45,7 @@ func (w *world) drawLoss() func() {
 	case w.act == 0 && w.chance(40):
 		return nil
 	}
-	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.forgetAfterPledge, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState)
+	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState)
 }
 
 func (w *world) hurt(length time.Duration) {
@@ -67,14 +67,15 @@ func (w *world) recovers(load *workload) bool {
 
 // beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.
 func (w *world) beginAct() bool {
-	w.sleep(max(0, w.undoneAt-w.now))
+	w.sleep(max(0, w.undoneAt+healthyLag-w.now)) // Reports take a while to show a loss that came after the healing.
 	switch m := w.suspect; {
 	case m.held == 0:
 	case w.absentee == nil && len(w.processes()) > w.view.MostReplicas() && w.chance(70):
 		w.absentee = m
 	default:
 		w.note("%s is replaced", m)
-		m.held, m.disk = 0, w.newDisk()
+		m.held = 0
+		m.replaceDisk()
 		m.boot()
 	}
 	if w.rest(); w.err != nil {
@@ -82,7 +83,7 @@ func (w *world) beginAct() bool {
 	}
 	w.act++
 	w.stats.LaterActs++
-	w.suspect, w.healed, w.undos, w.onPledge = w.nextSuspect(), false, nil, nil
+	w.suspect, w.healed, w.undos, w.lostNode = w.nextSuspect(), false, nil, 0
 	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)
 	return true
 }

@@ -3,15 +3,13 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The faults that lose a disk's contents. An act has at most one, and it
 // befalls the world's suspect.
 
 // oldDisk copies the disk at any instant, and later starts the node from the copy.
-// Often it sets the trap that the restart gate is there for: one node misses what
+// Often it sets the trap that the restart rule is there for: one node misses what
 // the suspect then forgets, and another, which has it, is away when those two meet.
 func (w *world) oldDisk() {
 	m, others := w.suspect, w.othersThan(w.suspect)
@@ -45,33 +43,7 @@ func (w *world) keepCopies() {
 	}
 }
 
-// forgetAfterPledge sets the suspect back just as it has pledged to a witness that is still behind.
-func (w *world) forgetAfterPledge() {
-	m, others := w.suspect, w.othersThan(w.suspect)
-	old, witness, absent, age := m.copyDisk(), others[0], others[1], between(w.schedule, 200*time.Millisecond, time.Second)
-	w.cutBetween(witness, absent, age)
-	w.inject(age, func() {
-		absent.keepDown(2*time.Second+w.upTo(longest), false)
-		w.onPledge = func() { m.setBack(old) }
-	})
-	w.faultsUntil = max(w.faultsUntil, w.now+age+3*time.Second)
-}
-
-// notePledge looks for what onPledge waits for.
-func (p *process) notePledge(from uint32, data []byte) {
-	if p.onPledge == nil || from != p.suspect.disk.node {
-		return
-	}
-	var frame wire.Frame
-	wire.MustDecode(&frame, data)
-	if slices.ContainsFunc(frame.Envelopes, func(e *wire.Envelope) bool { return e.GetPledgeStep().GetKind() == wire.PledgeStep_GIVE }) {
-		p.inject(0, p.onPledge)
-		p.onPledge = nil
-	}
-}
-
-// takeTurns has two machines be away in turn, so that pledges are given, inherited
-// and released. The suspect may restart at each change, and at the last its disk goes back.
+// takeTurns has two machines be away in turn. The suspect may restart at each change, and at the last its disk goes back.
 func (w *world) takeTurns() {
 	m, others := w.suspect, w.othersThan(w.suspect)
 	var at time.Duration
@@ -145,18 +117,20 @@ func (m *machine) takeAway(d time.Duration) {
 func (w *world) emptyDisk() {
 	w.suspect.keepDown(w.upTo(longest), w.chance(50))
 	w.note("the disk of %s is emptied", w.suspect)
-	w.suspect.disk = w.newDisk()
+	w.lostNode = w.suspect.disk.node
+	w.suspect.replaceDisk()
 }
 
 // loseMachine takes the suspect away for good. See world.giveUpOnLost for the operator's part.
 func (w *world) loseMachine() {
-	if w.chance(40) { // It goes while everybody is at the gate.
+	if w.chance(40) { // It goes while everybody is recovering.
 		w.crashMany()
 	}
 	w.during(w.upTo(time.Second), func() {
 		w.note("%s is lost for good", w.suspect)
 		w.suspect.crash(true)
 		w.suspect.held++
+		w.lostNode = w.suspect.disk.node
 	})
 	if w.chance(30) {
 		w.inject(w.upTo(2*time.Second), w.crashMany)

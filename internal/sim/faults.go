@@ -130,6 +130,9 @@ func (w *world) stopGently() {
 		cancel() // HandOver begins, and does not wait.
 		p.do(func() { p.host.HandOver(ended) })
 		w.during(w.upTo(time.Second), func() {
+			if p.hung() {
+				p.machine.swapTwins()
+			}
 			p.machine.crash(false)
 			p.machine.boot()
 		})
@@ -264,7 +267,7 @@ func (w *world) addNoise() {
 }
 
 func (w *world) addEchoes() {
-	w.raise("the messages of gates and marks come late, or again", 2*longest, &w.echoes)
+	w.raise("the messages of rejoining replicas and of marks come late, or again", 2*longest, &w.echoes)
 }
 
 // handOverLate has a new leader speak before its predecessor's last answers arrive.

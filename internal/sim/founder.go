@@ -82,7 +82,7 @@ func (p *process) dial(to *machine) {
 			p.fail("%s has bootstrapped a second cluster while the first was dialling it", to)
 		case bootstrap.Meet(to.identity(), b.second, p.view.Cluster) == bootstrap.Yield:
 			p.note("%s yields to the first cluster", to)
-			to.disk = p.newDisk()
+			to.replaceDisk()
 			to.findCluster(p.rand.Uint64() | 1)
 		}
 	})

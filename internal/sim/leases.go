@@ -50,10 +50,9 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
-	w.truth.lsn++
 	for _, e := range c.Effects {
 		if t := w.process.truths[e.Shard]; t != nil && e.Op == wire.Effect_DELETE {
-			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, w.truth.lsn, w.process.now})
+			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
 		}
 	}
 }

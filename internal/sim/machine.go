@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/agent"
 	"github.com/ledgerline/ledgerline/internal/host"
 	"github.com/ledgerline/ledgerline/internal/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/raftlog"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/topology"
@@ -34,6 +35,10 @@ type machine struct {
 	backup  *disk    // an old copy, or nil
 	process *process // nil while it is down, or joining
 	links   [maxMachines]link
+	// marker is lost with the power.
+	marker *marker.Marker
+	// twin, unless nil, is a hung machine of the same name: see cloneAndWake.
+	twin *twin
 
 	joining bool
 	// blank is set while the sole founder looks for its cluster.
@@ -78,8 +83,13 @@ type process struct {
 	alarmAt                    time.Duration
 }
 
-func (w *world) newDisk() *disk {
-	return &disk{store: w.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: memkv.New(), used: map[uint64]bool{}}
+func (m *machine) newDisk() *disk {
+	return &disk{store: m.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: memkv.New(), used: map[uint64]bool{}}
+}
+
+func (m *machine) replaceDisk() {
+	m.disk = m.newDisk()
+	m.marker.Begin(m.disk.store, 0)
 }
 
 // image returns the disk as a loss of power at this instant would leave it.
@@ -162,6 +172,7 @@ func (m *machine) start(run uint64) {
 	defer p.upgradeIfStopped()
 	p.host = host.New(host.Config{
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
+		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Save: func(view *api.Delta) { d.view = view }})
@@ -196,6 +207,9 @@ func (m *machine) crash(power bool) {
 	}
 	m.count(p.host.Stats())
 	m.process, m.dark, m.disk = nil, power, m.image()
+	if power {
+		m.marker.Forget()
+	}
 	for _, other := range m.machines {
 		if q, l := other.process, &m.links[other.number]; q != nil && !power && l.cut == 0 {
 			q.later(max(l.busyUntil-m.now, m.latency()), func() { q.host.Disconnected(p.node) })
@@ -219,6 +233,8 @@ func (p *process) alive() bool { return p.machine.process == p }
 // do runs f as soon as the process is awake, unless it dies first.
 func (p *process) do(f func()) {
 	switch {
+	case p.hung():
+		p.frozen = append(p.frozen, f)
 	case !p.alive():
 	case p.now < p.thawAt || len(p.frozen) > 0:
 		p.frozen = append(p.frozen, f)
@@ -234,14 +250,18 @@ func (p *process) freeze(d time.Duration) {
 	p.thawAt = max(p.thawAt, p.now+d)
 	p.after(d, func() {
 		if p.now >= p.thawAt {
-			due := p.frozen
-			p.frozen = nil
-			for _, f := range due {
-				p.do(f)
-			}
-			p.wake()
+			p.thaw()
 		}
 	})
+}
+
+func (p *process) thaw() {
+	due := p.frozen
+	p.frozen = nil
+	for _, f := range due {
+		p.do(f)
+	}
+	p.wake()
 }
 
 // wake gives the lanes their turns after a moment, in which more may arrive.

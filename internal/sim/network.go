@@ -53,7 +53,7 @@ func (p *process) Send(node uint32, frame []byte) {
 	case l.cut > 0, l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
 		p.dial(to)
-		p.later(p.latency(), func() { p.host.Replaced(node, q == nil) })
+		p.later(p.latency(), func() { p.host.Disconnected(node) })
 		if q != nil && p.host.View().Node(q.node) == nil {
 			p.later(p.latency(), func() { p.host.Met(q.node) })
 		}
@@ -97,9 +97,9 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 	})
 }
 
-// echo delivers some of a frame's messages about the gate and pledges much later,
+// echo delivers some of a frame's messages about the restart rule much later,
 // to whichever run is there by then, and returns what is to be delivered now.
-// That is worse than the real transport does, but those rules claim to need no order.
+// That is worse than the real transport does, but that rule claims to need no order.
 // The answers to marks come late too, though in time for their callers.
 func (p *process) echo(to *machine, data []byte) []byte {
 	var frame wire.Frame
@@ -109,7 +109,7 @@ func (p *process) echo(to *machine, data []byte) []byte {
 		within := longest
 		if e.GetReply().GetMarkedInTerm() != 0 {
 			within = time.Second / 2
-		} else if e.GetGateQuery() == nil && e.GetGateAnswer() == nil && e.GetPledgeStep() == nil || p.chance(50) {
+		} else if e.GetRejoinQuery() == nil && e.GetRejoinAnswer() == nil && e.GetCrashVector() == nil || p.chance(50) {
 			return false
 		}
 		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}})
@@ -125,7 +125,6 @@ func (p *process) echo(to *machine, data []byte) []byte {
 
 func (p *process) receive(from uint32, frame []byte) {
 	p.tellFrame(from, frame)
-	p.notePledge(from, frame)
 	if err := p.host.Receive(from, frame); err != nil {
 		panic(err)
 	}

@@ -53,7 +53,7 @@ func rebuilding(t *testing.T, seed uint64) (w *world, leader, target *machine) {
 		}
 	}
 	emptied.crash(false)
-	emptied.disk = w.newDisk()
+	emptied.replaceDisk()
 	emptied.boot()
 	w.await("a new replica", func() bool { return len(w.view.Shard(shard).Members) > len(members) })
 	for _, m := range w.view.Shard(shard).Members[len(members):] {

@@ -47,14 +47,19 @@ func (w *world) awaitAway() {
 	w.await("lost machines to be marked away", func() bool { return !slices.ContainsFunc(w.machines, unnoticed) })
 }
 
-// giveUpOnLost does what an operator would if a shard waits for a machine that is lost for good.
+// giveUpOnLost does what an operator would if a shard waits for a store that is lost for good.
 func (w *world) giveUpOnLost(reports []*wire.Report) {
-	lost := w.suspect.disk.node
-	if w.suspect.held == 0 || !slices.ContainsFunc(reports, func(r *wire.Report) bool { return slices.Contains(r.WaitingFor, lost) }) {
+	if !slices.ContainsFunc(reports, func(r *wire.Report) bool { return slices.Contains(r.WaitingFor, w.lostNode) }) {
 		return
 	}
+	lost := &wire.Lost{Nodes: []uint32{w.lostNode}}
 	for _, p := range w.processes() {
 		p.do(func() { p.host.GiveUp(lost) })
+	}
+	if !w.givingUp {
+		w.note("node %d is given up", w.lostNode)
+		w.givingUp = true
+		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
 	}
 }
 
@@ -104,7 +109,7 @@ func (w *world) problem(reports []*wire.Report) string {
 			}
 		}
 	}
-	if w.altering > 0 || w.view.Version < w.altered {
+	if w.altering > 0 || w.givingUp || w.view.Version < w.altered {
 		return "a change to the catalog gets no answer"
 	}
 	return ""
@@ -116,7 +121,7 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 		switch {
 		case r.Shard != s.Id:
 		case r.Term == 0:
-			return fmt.Sprint("waits at the gate for nodes ", r.WaitingFor)
+			return fmt.Sprint("waits to rejoin, for nodes ", r.WaitingFor)
 		case r.Term > leader.GetTerm():
 			leader = r
 		}

@@ -31,6 +31,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/check"
 	"github.com/ledgerline/ledgerline/internal/history"
 	"github.com/ledgerline/ledgerline/internal/host"
+	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/replica"
 	"github.com/ledgerline/ledgerline/internal/topology"
 )
@@ -103,11 +104,12 @@ type world struct {
 	healed bool
 	// Some faults end by starting others, which the healing does not cut short.
 	undoneAt time.Duration
-	// onPledge, unless nil, is called when a witness next gets a pledge from the suspect.
-	onPledge func()
+	// lostNode is the store that this act has lost for good, or 0.
+	lostNode uint32
+	givingUp bool
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
-	echoes      int // counts the faults that reorder the gate's messages
+	echoes      int // counts the faults that reorder the restart rule's messages
 	// A calm schedule has no fault but the one of its plot.
 	calm     bool
 	silenced uint32
@@ -122,7 +124,7 @@ type world struct {
 type settings struct {
 	networkDelay, diskDelay time.Duration
 	awayAfter               time.Duration
-	// A link that gets no answer for this long is given up, and its peer may be pledged against.
+	// A link that gets no answer for this long is given up.
 	giveUpAfter time.Duration
 	// How often, in percent, lookups are left for later in the turn, or for another.
 	postponing int
@@ -250,7 +252,8 @@ func (w *world) found() {
 }
 
 func (w *world) newMachine() *machine {
-	m := &machine{world: w, number: len(w.machines), disk: w.newDisk()}
+	m := &machine{world: w, number: len(w.machines), marker: &marker.Marker{}}
+	m.replaceDisk()
 	w.machines = append(w.machines, m)
 	return m
 }

@@ -28,7 +28,6 @@ type truth struct {
 	leaders map[uint64]*process // by term
 	term    uint64              // the latest that had a leader
 	pushed  uint64              // the highest LSN that any leader has pushed
-	lsn     uint64
 	// altered says that a fault has made a replica differ.
 	altered bool
 	leases
@@ -83,7 +82,7 @@ func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
 }
 
 // checkDeleted finds a replica that a start would make again, empty. It would then
-// answer at the gate as if it had never held anything, which seldom shows otherwise.
+// answer a recovering replica as if it had never held anything, which seldom shows otherwise.
 func (p *process) checkDeleted(d *disk) {
 	for _, s := range d.view.Shards {
 		for _, m := range s.Members {

@@ -175,9 +175,6 @@ func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
 	case found.GetName() != node.Name:
 		return fmt.Errorf("%s is node %q", node.Address, found.GetName())
 	case found.GetStore() != node.Store:
-		// The newcomer may still be blank, and unable to join until the catalog's
-		// replicas stop waiting for the store that it replaces.
-		p.t.host.Replaced(p.id, cluster == 0)
 		return fmt.Errorf("%q has come back with another store", node.Name)
 	case !welcome.Accepted:
 		return errors.New("it takes no frames yet")

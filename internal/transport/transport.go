@@ -7,8 +7,7 @@
 //   - a frame comes from the node that it is said to come from, and goes only to
 //     the store that the catalog lists for the node that it was sent to;
 //   - the frames that arrive from a peer do so in order, also across connections;
-//   - it is told at once when a connection breaks or cannot be made, and when a
-//     peer's name answers with another store.
+//   - it is told at once when a connection breaks or cannot be made.
 //
 // A peer is dialled when there is something to send, and hung up on when there
 // has been nothing for a while, so cost follows traffic.
@@ -33,7 +32,6 @@ type Host interface {
 	// Receive keeps the frame. It must not block.
 	Receive(from uint32, frame []byte) error
 	Disconnected(node uint32)
-	Replaced(node uint32, blank bool)
 	// Met is told of a node of this cluster that the view does not list.
 	Met(node uint32)
 }

@@ -30,16 +30,16 @@ type end struct {
 	node *api.Node
 	stop func()
 
-	view                  atomic.Pointer[topology.View]
-	disconnected, givenUp atomic.Int64
-	mu                    sync.Mutex
-	received              []uint64
+	view         atomic.Pointer[topology.View]
+	disconnected atomic.Int64
+	mu           sync.Mutex
+	received     []uint64
 }
 
-func (e *end) View() *topology.View  { return e.view.Load() }
-func (e *end) Disconnected(uint32)   { e.disconnected.Add(1) }
-func (e *end) Replaced(uint32, bool) { e.givenUp.Add(1) }
-func (e *end) Met(uint32)            {}
+func (e *end) View() *topology.View { return e.view.Load() }
+func (e *end) Disconnected(uint32)  { e.disconnected.Add(1) }
+
+func (e *end) Met(uint32) {}
 
 func (e *end) Receive(_ uint32, frame []byte) error {
 	e.mu.Lock()
@@ -196,14 +196,13 @@ func TestOnlyTheStoreThatWasMeantGetsFrames(t *testing.T) {
 	for name, c := range map[string]struct {
 		cluster uint64
 		found   *api.Node
-		givenUp bool
 	}{
-		"another cluster":               {cluster + 1, &api.Node{Id: 2, Name: "b", Store: 22}, false},
-		"the name in another cluster":   {cluster + 1, &api.Node{Id: 2, Name: "b", Store: 33}, false},
-		"another node":                  {cluster, &api.Node{Id: 3, Name: "c", Store: 33}, false},
-		"the same store, not joined":    {0, &api.Node{Name: "b", Store: 22}, false},
-		"the name with a new store":     {cluster, &api.Node{Id: 3, Name: "b", Store: 33}, true},
-		"the name with a blank new one": {0, &api.Node{Name: "b", Store: 33}, true},
+		"another cluster":               {cluster + 1, &api.Node{Id: 2, Name: "b", Store: 22}},
+		"the name in another cluster":   {cluster + 1, &api.Node{Id: 2, Name: "b", Store: 33}},
+		"another node":                  {cluster, &api.Node{Id: 3, Name: "c", Store: 33}},
+		"the same store, not joined":    {0, &api.Node{Name: "b", Store: 22}},
+		"the name with a new store":     {cluster, &api.Node{Id: 3, Name: "b", Store: 33}},
+		"the name with a blank new one": {0, &api.Node{Name: "b", Store: 33}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, _ := pair(t, &Dialer{})
@@ -211,8 +210,8 @@ func TestOnlyTheStoreThatWasMeantGetsFrames(t *testing.T) {
 			a.knows(a.node, &api.Node{Id: 2, Name: "b", Store: 22, Address: found.node.Address})
 			a.Send(2, make([]byte, 8))
 			eventually(t, "Disconnected", func() bool { return a.disconnected.Load() > 0 })
-			if givenUp := a.givenUp.Load() > 0; givenUp != c.givenUp || len(found.numbers()) > 0 {
-				t.Errorf("given up: %t, frames delivered: %d", givenUp, len(found.numbers()))
+			if len(found.numbers()) > 0 {
+				t.Errorf("frames delivered: %d", len(found.numbers()))
 			}
 		})
 	}

@@ -932,8 +932,10 @@ type BaseState struct {
 	// No record has ever had a greater key.
 	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// The timestamps of all results that have expired and may have no tombstone.
-	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
-	Tombstones    *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Expired    []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Tombstones *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// The last LSN of each earlier era.
+	Skips         []uint64 `protobuf:"varint,20,rep,packed,name=skips,proto3" json:"skips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1047,13 @@ func (x *BaseState) GetTombstones() *Tombstones {
 	return nil
 }
 
+func (x *BaseState) GetSkips() []uint64 {
+	if x != nil {
+		return x.Skips
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
@@ -1124,7 +1133,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
 	"\aresults\x18\x04 \x01(\x04R\aresults\x12/\n" +
-	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"\x9b\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"\xb1\x03\n" +
 	"\tBaseState\x12\x10\n" +
 	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x12.\n" +
 	"\x05floor\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\x05floor\x12\x12\n" +
@@ -1138,7 +1147,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12;\n" +
 	"\n" +
 	"tombstones\x18\x0f \x01(\v2\x1b.ledgerline.wire.TombstonesR\n" +
-	"tombstonesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"tombstones\x12\x14\n" +
+	"\x05skips\x18\x14 \x03(\x04R\x05skipsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once

@@ -36,6 +36,7 @@ type CatalogRequest struct {
 	//	*CatalogRequest_Status
 	//	*CatalogRequest_Poke
 	//	*CatalogRequest_News
+	//	*CatalogRequest_GiveUp
 	Op            isCatalogRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -150,6 +151,15 @@ func (x *CatalogRequest) GetNews() *api.Delta {
 	return nil
 }
 
+func (x *CatalogRequest) GetGiveUp() *Lost {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_GiveUp); ok {
+			return x.GiveUp
+		}
+	}
+	return nil
+}
+
 type isCatalogRequest_Op interface {
 	isCatalogRequest_Op()
 }
@@ -191,6 +201,10 @@ type CatalogRequest_News struct {
 	News *api.Delta `protobuf:"bytes,8,opt,name=news,proto3,oneof"`
 }
 
+type CatalogRequest_GiveUp struct {
+	GiveUp *Lost `protobuf:"bytes,20,opt,name=give_up,json=giveUp,proto3,oneof"`
+}
+
 func (*CatalogRequest_Join) isCatalogRequest_Op() {}
 
 func (*CatalogRequest_Heartbeat) isCatalogRequest_Op() {}
@@ -206,6 +220,8 @@ func (*CatalogRequest_Status) isCatalogRequest_Op() {}
 func (*CatalogRequest_Poke) isCatalogRequest_Op() {}
 
 func (*CatalogRequest_News) isCatalogRequest_Op() {}
+
+func (*CatalogRequest_GiveUp) isCatalogRequest_Op() {}
 
 type CatalogReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -292,6 +308,68 @@ func (x *CatalogReply) GetStatus() *api.StatusReply {
 	return nil
 }
 
+// Lost is an operator's word that some replicas will never be of use again.
+type Lost struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// All of these nodes' replicas.
+	Nodes         []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Replicas      []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lost) Reset() {
+	*x = Lost{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lost) ProtoMessage() {}
+
+func (x *Lost) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lost.ProtoReflect.Descriptor instead.
+func (*Lost) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lost) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Lost) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Lost) GetReplicas() []uint64 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 // Join asks for a store's node id. The same store always gets the same one.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +382,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	mi := &file_internal_wire_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +394,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	mi := &file_internal_wire_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +407,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Join) GetNode() *api.Node {
@@ -375,7 +453,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[3]
+	mi := &file_internal_wire_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +465,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[3]
+	mi := &file_internal_wire_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +478,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetNode() uint32 {
@@ -514,7 +592,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[4]
+	mi := &file_internal_wire_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +604,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[4]
+	mi := &file_internal_wire_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +617,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogChange) GetDelta() *api.Delta {
@@ -578,7 +656,7 @@ type LastIds struct {
 
 func (x *LastIds) Reset() {
 	*x = LastIds{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[5]
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +668,7 @@ func (x *LastIds) String() string {
 func (*LastIds) ProtoMessage() {}
 
 func (x *LastIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[5]
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +681,7 @@ func (x *LastIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIds.ProtoReflect.Descriptor instead.
 func (*LastIds) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastIds) GetNode() uint32 {
@@ -666,7 +744,7 @@ type AlterOutcome struct {
 
 func (x *AlterOutcome) Reset() {
 	*x = AlterOutcome{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +756,7 @@ func (x *AlterOutcome) String() string {
 func (*AlterOutcome) ProtoMessage() {}
 
 func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +769,7 @@ func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterOutcome.ProtoReflect.Descriptor instead.
 func (*AlterOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AlterOutcome) GetRequestId() uint64 {
@@ -751,7 +829,7 @@ type CatalogState struct {
 
 func (x *CatalogState) Reset() {
 	*x = CatalogState{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	mi := &file_internal_wire_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +841,7 @@ func (x *CatalogState) String() string {
 func (*CatalogState) ProtoMessage() {}
 
 func (x *CatalogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	mi := &file_internal_wire_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +854,7 @@ func (x *CatalogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogState.ProtoReflect.Descriptor instead.
 func (*CatalogState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatalogState) GetCluster() uint64 {
@@ -818,7 +896,7 @@ var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xa2\x03\n" +
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xd4\x03\n" +
 	"\x0eCatalogRequest\x12+\n" +
 	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
@@ -827,7 +905,8 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\findex_status\x18\x05 \x01(\v2\x18.ledgerline.v1.IndexNameH\x00R\vindexStatus\x126\n" +
 	"\x06status\x18\x06 \x01(\v2\x1c.ledgerline.v1.StatusRequestH\x00R\x06status\x12\x14\n" +
 	"\x04poke\x18\a \x01(\x04H\x00R\x04poke\x12*\n" +
-	"\x04news\x18\b \x01(\v2\x14.ledgerline.v1.DeltaH\x00R\x04newsB\x04\n" +
+	"\x04news\x18\b \x01(\v2\x14.ledgerline.v1.DeltaH\x00R\x04news\x120\n" +
+	"\agive_up\x18\x14 \x01(\v2\x15.ledgerline.wire.LostH\x00R\x06giveUpB\x04\n" +
 	"\x02op\"\x8f\x02\n" +
 	"\fCatalogReply\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x12\n" +
@@ -835,7 +914,11 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06resend\x18\x03 \x01(\bR\x06resend\x12/\n" +
 	"\x05alter\x18\x04 \x01(\v2\x19.ledgerline.v1.AlterReplyR\x05alter\x12B\n" +
 	"\findex_status\x18\x05 \x01(\v2\x1f.ledgerline.v1.IndexStatusReplyR\vindexStatus\x122\n" +
-	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"A\n" +
+	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"R\n" +
+	"\x04Lost\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1a\n" +
+	"\breplicas\x18\x03 \x03(\x04R\breplicas\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\"\xcc\x03\n" +
@@ -894,55 +977,57 @@ func file_internal_wire_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_wire_catalog_proto_rawDescData
 }
 
-var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_catalog_proto_goTypes = []any{
 	(*CatalogRequest)(nil),       // 0: ledgerline.wire.CatalogRequest
 	(*CatalogReply)(nil),         // 1: ledgerline.wire.CatalogReply
-	(*Join)(nil),                 // 2: ledgerline.wire.Join
-	(*Heartbeat)(nil),            // 3: ledgerline.wire.Heartbeat
-	(*CatalogChange)(nil),        // 4: ledgerline.wire.CatalogChange
-	(*LastIds)(nil),              // 5: ledgerline.wire.LastIds
-	(*AlterOutcome)(nil),         // 6: ledgerline.wire.AlterOutcome
-	(*CatalogState)(nil),         // 7: ledgerline.wire.CatalogState
-	(*api.CatalogRequest)(nil),   // 8: ledgerline.v1.CatalogRequest
-	(*api.AlterRequest)(nil),     // 9: ledgerline.v1.AlterRequest
-	(*api.IndexName)(nil),        // 10: ledgerline.v1.IndexName
-	(*api.StatusRequest)(nil),    // 11: ledgerline.v1.StatusRequest
-	(*api.Delta)(nil),            // 12: ledgerline.v1.Delta
-	(*api.AlterReply)(nil),       // 13: ledgerline.v1.AlterReply
-	(*api.IndexStatusReply)(nil), // 14: ledgerline.v1.IndexStatusReply
-	(*api.StatusReply)(nil),      // 15: ledgerline.v1.StatusReply
-	(*api.Node)(nil),             // 16: ledgerline.v1.Node
-	(*Report)(nil),               // 17: ledgerline.wire.Report
-	(*api.Traffic)(nil),          // 18: ledgerline.v1.Traffic
-	(*api.Damage)(nil),           // 19: ledgerline.v1.Damage
+	(*Lost)(nil),                 // 2: ledgerline.wire.Lost
+	(*Join)(nil),                 // 3: ledgerline.wire.Join
+	(*Heartbeat)(nil),            // 4: ledgerline.wire.Heartbeat
+	(*CatalogChange)(nil),        // 5: ledgerline.wire.CatalogChange
+	(*LastIds)(nil),              // 6: ledgerline.wire.LastIds
+	(*AlterOutcome)(nil),         // 7: ledgerline.wire.AlterOutcome
+	(*CatalogState)(nil),         // 8: ledgerline.wire.CatalogState
+	(*api.CatalogRequest)(nil),   // 9: ledgerline.v1.CatalogRequest
+	(*api.AlterRequest)(nil),     // 10: ledgerline.v1.AlterRequest
+	(*api.IndexName)(nil),        // 11: ledgerline.v1.IndexName
+	(*api.StatusRequest)(nil),    // 12: ledgerline.v1.StatusRequest
+	(*api.Delta)(nil),            // 13: ledgerline.v1.Delta
+	(*api.AlterReply)(nil),       // 14: ledgerline.v1.AlterReply
+	(*api.IndexStatusReply)(nil), // 15: ledgerline.v1.IndexStatusReply
+	(*api.StatusReply)(nil),      // 16: ledgerline.v1.StatusReply
+	(*api.Node)(nil),             // 17: ledgerline.v1.Node
+	(*Report)(nil),               // 18: ledgerline.wire.Report
+	(*api.Traffic)(nil),          // 19: ledgerline.v1.Traffic
+	(*api.Damage)(nil),           // 20: ledgerline.v1.Damage
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
-	2,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
-	3,  // 1: ledgerline.wire.CatalogRequest.heartbeat:type_name -> ledgerline.wire.Heartbeat
-	8,  // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
-	9,  // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
-	10, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
-	11, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
-	12, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
-	12, // 7: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
-	13, // 8: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
-	14, // 9: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
-	15, // 10: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
-	16, // 11: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
-	17, // 12: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
-	16, // 13: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
-	18, // 14: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
-	19, // 15: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
-	12, // 16: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	5,  // 17: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	6,  // 18: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	5,  // 19: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
+	4,  // 1: ledgerline.wire.CatalogRequest.heartbeat:type_name -> ledgerline.wire.Heartbeat
+	9,  // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
+	10, // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
+	11, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
+	12, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
+	13, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
+	2,  // 7: ledgerline.wire.CatalogRequest.give_up:type_name -> ledgerline.wire.Lost
+	13, // 8: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
+	14, // 9: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
+	15, // 10: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
+	16, // 11: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
+	17, // 12: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
+	18, // 13: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
+	17, // 14: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
+	19, // 15: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
+	20, // 16: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
+	13, // 17: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	6,  // 18: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	7,  // 19: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	6,  // 20: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }
@@ -960,6 +1045,7 @@ func file_internal_wire_catalog_proto_init() {
 		(*CatalogRequest_Status)(nil),
 		(*CatalogRequest_Poke)(nil),
 		(*CatalogRequest_News)(nil),
+		(*CatalogRequest_GiveUp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -967,7 +1053,7 @@ func file_internal_wire_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_catalog_proto_rawDesc), len(file_internal_wire_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

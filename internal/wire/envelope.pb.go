@@ -85,20 +85,22 @@ type Envelope struct {
 	Origin uint32 `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
 	// With either: there is no direct way, so it is passed on at once, and answered by the same way.
 	Detour bool `protobuf:"varint,32,opt,name=detour,proto3" json:"detour,omitempty"`
+	// Between the replicas of a shard: the hash of the sender's crash vector.
+	VectorHash uint64 `protobuf:"fixed64,40,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
 	//	*Envelope_Confirm
 	//	*Envelope_Request
 	//	*Envelope_Reply
-	//	*Envelope_GateQuery
-	//	*Envelope_GateAnswer
+	//	*Envelope_RejoinQuery
+	//	*Envelope_RejoinAnswer
 	//	*Envelope_Mend
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
 	//	*Envelope_Checksum
 	//	*Envelope_Beat
-	//	*Envelope_PledgeStep
+	//	*Envelope_CrashVector
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -190,6 +192,13 @@ func (x *Envelope) GetDetour() bool {
 	return false
 }
 
+func (x *Envelope) GetVectorHash() uint64 {
+	if x != nil {
+		return x.VectorHash
+	}
+	return 0
+}
+
 func (x *Envelope) GetBody() isEnvelope_Body {
 	if x != nil {
 		return x.Body
@@ -233,19 +242,19 @@ func (x *Envelope) GetReply() *Reply {
 	return nil
 }
 
-func (x *Envelope) GetGateQuery() *GateQuery {
+func (x *Envelope) GetRejoinQuery() *RejoinQuery {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_GateQuery); ok {
-			return x.GateQuery
+		if x, ok := x.Body.(*Envelope_RejoinQuery); ok {
+			return x.RejoinQuery
 		}
 	}
 	return nil
 }
 
-func (x *Envelope) GetGateAnswer() *GateAnswer {
+func (x *Envelope) GetRejoinAnswer() *RejoinAnswer {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_GateAnswer); ok {
-			return x.GateAnswer
+		if x, ok := x.Body.(*Envelope_RejoinAnswer); ok {
+			return x.RejoinAnswer
 		}
 	}
 	return nil
@@ -296,10 +305,10 @@ func (x *Envelope) GetBeat() *Beat {
 	return nil
 }
 
-func (x *Envelope) GetPledgeStep() *PledgeStep {
+func (x *Envelope) GetCrashVector() *CrashVector {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_PledgeStep); ok {
-			return x.PledgeStep
+		if x, ok := x.Body.(*Envelope_CrashVector); ok {
+			return x.CrashVector
 		}
 	}
 	return nil
@@ -325,12 +334,12 @@ type Envelope_Reply struct {
 	Reply *Reply `protobuf:"bytes,7,opt,name=reply,proto3,oneof"`
 }
 
-type Envelope_GateQuery struct {
-	GateQuery *GateQuery `protobuf:"bytes,8,opt,name=gate_query,json=gateQuery,proto3,oneof"`
+type Envelope_RejoinQuery struct {
+	RejoinQuery *RejoinQuery `protobuf:"bytes,8,opt,name=rejoin_query,json=rejoinQuery,proto3,oneof"`
 }
 
-type Envelope_GateAnswer struct {
-	GateAnswer *GateAnswer `protobuf:"bytes,9,opt,name=gate_answer,json=gateAnswer,proto3,oneof"`
+type Envelope_RejoinAnswer struct {
+	RejoinAnswer *RejoinAnswer `protobuf:"bytes,9,opt,name=rejoin_answer,json=rejoinAnswer,proto3,oneof"`
 }
 
 type Envelope_Mend struct {
@@ -353,8 +362,8 @@ type Envelope_Beat struct {
 	Beat *Beat `protobuf:"bytes,12,opt,name=beat,proto3,oneof"`
 }
 
-type Envelope_PledgeStep struct {
-	PledgeStep *PledgeStep `protobuf:"bytes,15,opt,name=pledge_step,json=pledgeStep,proto3,oneof"`
+type Envelope_CrashVector struct {
+	CrashVector *CrashVector `protobuf:"bytes,15,opt,name=crash_vector,json=crashVector,proto3,oneof"`
 }
 
 func (*Envelope_Raft) isEnvelope_Body() {}
@@ -365,9 +374,9 @@ func (*Envelope_Request) isEnvelope_Body() {}
 
 func (*Envelope_Reply) isEnvelope_Body() {}
 
-func (*Envelope_GateQuery) isEnvelope_Body() {}
+func (*Envelope_RejoinQuery) isEnvelope_Body() {}
 
-func (*Envelope_GateAnswer) isEnvelope_Body() {}
+func (*Envelope_RejoinAnswer) isEnvelope_Body() {}
 
 func (*Envelope_Mend) isEnvelope_Body() {}
 
@@ -379,7 +388,7 @@ func (*Envelope_Checksum) isEnvelope_Body() {}
 
 func (*Envelope_Beat) isEnvelope_Body() {}
 
-func (*Envelope_PledgeStep) isEnvelope_Body() {}
+func (*Envelope_CrashVector) isEnvelope_Body() {}
 
 // Request is anything that can be asked of a shard.
 type Request struct {
@@ -1109,7 +1118,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xa1\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xd1\a\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -1119,23 +1128,22 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06tenure\x18\x0e \x01(\v2\x17.ledgerline.wire.TenureR\x06tenure\x12\x16\n" +
 	"\x06onward\x18\x1e \x01(\rR\x06onward\x12\x16\n" +
 	"\x06origin\x18\x1f \x01(\rR\x06origin\x12\x16\n" +
-	"\x06detour\x18  \x01(\bR\x06detour\x122\n" +
+	"\x06detour\x18  \x01(\bR\x06detour\x12\x1f\n" +
+	"\vvector_hash\x18( \x01(\x06R\n" +
+	"vectorHash\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x124\n" +
 	"\aconfirm\x18\x05 \x01(\v2\x18.ledgerline.wire.ConfirmH\x00R\aconfirm\x124\n" +
 	"\arequest\x18\x06 \x01(\v2\x18.ledgerline.wire.RequestH\x00R\arequest\x12.\n" +
-	"\x05reply\x18\a \x01(\v2\x16.ledgerline.wire.ReplyH\x00R\x05reply\x12;\n" +
-	"\n" +
-	"gate_query\x18\b \x01(\v2\x1a.ledgerline.wire.GateQueryH\x00R\tgateQuery\x12>\n" +
-	"\vgate_answer\x18\t \x01(\v2\x1b.ledgerline.wire.GateAnswerH\x00R\n" +
-	"gateAnswer\x12+\n" +
+	"\x05reply\x18\a \x01(\v2\x16.ledgerline.wire.ReplyH\x00R\x05reply\x12A\n" +
+	"\frejoin_query\x18\b \x01(\v2\x1c.ledgerline.wire.RejoinQueryH\x00R\vrejoinQuery\x12D\n" +
+	"\rrejoin_answer\x18\t \x01(\v2\x1d.ledgerline.wire.RejoinAnswerH\x00R\frejoinAnswer\x12+\n" +
 	"\x04mend\x182 \x01(\v2\x15.ledgerline.wire.MendH\x00R\x04mend\x12G\n" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12+\n" +
-	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12>\n" +
-	"\vpledge_step\x18\x0f \x01(\v2\x1b.ledgerline.wire.PledgeStepH\x00R\n" +
-	"pledgeStepB\x06\n" +
+	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12A\n" +
+	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
 	"\x04body\"\xb3\b\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
@@ -1207,14 +1215,14 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Tenure)(nil),                   // 5: ledgerline.wire.Tenure
 	(*RaftMessage)(nil),              // 6: ledgerline.wire.RaftMessage
 	(*Confirm)(nil),                  // 7: ledgerline.wire.Confirm
-	(*GateQuery)(nil),                // 8: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),               // 9: ledgerline.wire.GateAnswer
+	(*RejoinQuery)(nil),              // 8: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),             // 9: ledgerline.wire.RejoinAnswer
 	(*Mend)(nil),                     // 10: ledgerline.wire.Mend
 	(*SnapshotChunk)(nil),            // 11: ledgerline.wire.SnapshotChunk
 	(*SnapshotAck)(nil),              // 12: ledgerline.wire.SnapshotAck
 	(*Checksum)(nil),                 // 13: ledgerline.wire.Checksum
 	(*Beat)(nil),                     // 14: ledgerline.wire.Beat
-	(*PledgeStep)(nil),               // 15: ledgerline.wire.PledgeStep
+	(*CrashVector)(nil),              // 15: ledgerline.wire.CrashVector
 	(*api.WriteRequest)(nil),         // 16: ledgerline.v1.WriteRequest
 	(*api.GetRequest)(nil),           // 17: ledgerline.v1.GetRequest
 	(*api.ScanRequest)(nil),          // 18: ledgerline.v1.ScanRequest
@@ -1252,14 +1260,14 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	7,  // 3: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
 	2,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
 	4,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
-	8,  // 6: ledgerline.wire.Envelope.gate_query:type_name -> ledgerline.wire.GateQuery
-	9,  // 7: ledgerline.wire.Envelope.gate_answer:type_name -> ledgerline.wire.GateAnswer
+	8,  // 6: ledgerline.wire.Envelope.rejoin_query:type_name -> ledgerline.wire.RejoinQuery
+	9,  // 7: ledgerline.wire.Envelope.rejoin_answer:type_name -> ledgerline.wire.RejoinAnswer
 	10, // 8: ledgerline.wire.Envelope.mend:type_name -> ledgerline.wire.Mend
 	11, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
 	12, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
 	13, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
 	14, // 12: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
-	15, // 13: ledgerline.wire.Envelope.pledge_step:type_name -> ledgerline.wire.PledgeStep
+	15, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
 	16, // 14: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
 	17, // 15: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
 	18, // 16: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
@@ -1315,14 +1323,14 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_Confirm)(nil),
 		(*Envelope_Request)(nil),
 		(*Envelope_Reply)(nil),
-		(*Envelope_GateQuery)(nil),
-		(*Envelope_GateAnswer)(nil),
+		(*Envelope_RejoinQuery)(nil),
+		(*Envelope_RejoinAnswer)(nil),
 		(*Envelope_Mend)(nil),
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
 		(*Envelope_Checksum)(nil),
 		(*Envelope_Beat)(nil),
-		(*Envelope_PledgeStep)(nil),
+		(*Envelope_CrashVector)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Write)(nil),

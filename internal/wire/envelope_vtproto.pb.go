@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	api "github.com/ledgerline/ledgerline/api"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -56,6 +57,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Onward = m.Onward
 	r.Origin = m.Origin
 	r.Detour = m.Detour
+	r.VectorHash = m.VectorHash
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
@@ -106,21 +108,21 @@ func (m *Envelope_Reply) CloneVT() isEnvelope_Body {
 	return r
 }
 
-func (m *Envelope_GateQuery) CloneVT() isEnvelope_Body {
+func (m *Envelope_RejoinQuery) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_GateQuery)(nil)
+		return (*Envelope_RejoinQuery)(nil)
 	}
-	r := new(Envelope_GateQuery)
-	r.GateQuery = m.GateQuery.CloneVT()
+	r := new(Envelope_RejoinQuery)
+	r.RejoinQuery = m.RejoinQuery.CloneVT()
 	return r
 }
 
-func (m *Envelope_GateAnswer) CloneVT() isEnvelope_Body {
+func (m *Envelope_RejoinAnswer) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_GateAnswer)(nil)
+		return (*Envelope_RejoinAnswer)(nil)
 	}
-	r := new(Envelope_GateAnswer)
-	r.GateAnswer = m.GateAnswer.CloneVT()
+	r := new(Envelope_RejoinAnswer)
+	r.RejoinAnswer = m.RejoinAnswer.CloneVT()
 	return r
 }
 
@@ -169,12 +171,12 @@ func (m *Envelope_Beat) CloneVT() isEnvelope_Body {
 	return r
 }
 
-func (m *Envelope_PledgeStep) CloneVT() isEnvelope_Body {
+func (m *Envelope_CrashVector) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_PledgeStep)(nil)
+		return (*Envelope_CrashVector)(nil)
 	}
-	r := new(Envelope_PledgeStep)
-	r.PledgeStep = m.PledgeStep.CloneVT()
+	r := new(Envelope_CrashVector)
+	r.CrashVector = m.CrashVector.CloneVT()
 	return r
 }
 
@@ -689,6 +691,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.Detour != that.Detour {
 		return false
 	}
+	if this.VectorHash != that.VectorHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -799,8 +804,8 @@ func (this *Envelope_Reply) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_GateQuery) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_GateQuery)
+func (this *Envelope_RejoinQuery) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_RejoinQuery)
 	if !ok {
 		return false
 	}
@@ -810,12 +815,12 @@ func (this *Envelope_GateQuery) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.GateQuery, that.GateQuery; p != q {
+	if p, q := this.RejoinQuery, that.RejoinQuery; p != q {
 		if p == nil {
-			p = &GateQuery{}
+			p = &RejoinQuery{}
 		}
 		if q == nil {
-			q = &GateQuery{}
+			q = &RejoinQuery{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -824,8 +829,8 @@ func (this *Envelope_GateQuery) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_GateAnswer) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_GateAnswer)
+func (this *Envelope_RejoinAnswer) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_RejoinAnswer)
 	if !ok {
 		return false
 	}
@@ -835,12 +840,12 @@ func (this *Envelope_GateAnswer) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.GateAnswer, that.GateAnswer; p != q {
+	if p, q := this.RejoinAnswer, that.RejoinAnswer; p != q {
 		if p == nil {
-			p = &GateAnswer{}
+			p = &RejoinAnswer{}
 		}
 		if q == nil {
-			q = &GateAnswer{}
+			q = &RejoinAnswer{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -924,8 +929,8 @@ func (this *Envelope_Beat) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_PledgeStep) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_PledgeStep)
+func (this *Envelope_CrashVector) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_CrashVector)
 	if !ok {
 		return false
 	}
@@ -935,12 +940,12 @@ func (this *Envelope_PledgeStep) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.PledgeStep, that.PledgeStep; p != q {
+	if p, q := this.CrashVector, that.CrashVector; p != q {
 		if p == nil {
-			p = &PledgeStep{}
+			p = &CrashVector{}
 		}
 		if q == nil {
-			q = &PledgeStep{}
+			q = &CrashVector{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2027,6 +2032,14 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.VectorHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VectorHash))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Detour {
 		i--
 		if m.Detour {
@@ -2167,15 +2180,15 @@ func (m *Envelope_Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_GateQuery) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_RejoinQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_GateQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_RejoinQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.GateQuery != nil {
-		size, err := m.GateQuery.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejoinQuery != nil {
+		size, err := m.RejoinQuery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2186,15 +2199,15 @@ func (m *Envelope_GateQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_GateAnswer) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_RejoinAnswer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_GateAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.GateAnswer != nil {
-		size, err := m.GateAnswer.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejoinAnswer != nil {
+		size, err := m.RejoinAnswer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2262,15 +2275,15 @@ func (m *Envelope_Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_PledgeStep) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_CrashVector) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_PledgeStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_CrashVector) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.PledgeStep != nil {
-		size, err := m.PledgeStep.MarshalToSizedBufferVT(dAtA[:i])
+	if m.CrashVector != nil {
+		size, err := m.CrashVector.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3341,6 +3354,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Detour {
 		n += 3
 	}
+	if m.VectorHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3393,26 +3409,26 @@ func (m *Envelope_Reply) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Envelope_GateQuery) SizeVT() (n int) {
+func (m *Envelope_RejoinQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.GateQuery != nil {
-		l = m.GateQuery.SizeVT()
+	if m.RejoinQuery != nil {
+		l = m.RejoinQuery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
-func (m *Envelope_GateAnswer) SizeVT() (n int) {
+func (m *Envelope_RejoinAnswer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.GateAnswer != nil {
-		l = m.GateAnswer.SizeVT()
+	if m.RejoinAnswer != nil {
+		l = m.RejoinAnswer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3453,14 +3469,14 @@ func (m *Envelope_Beat) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Envelope_PledgeStep) SizeVT() (n int) {
+func (m *Envelope_CrashVector) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.PledgeStep != nil {
-		l = m.PledgeStep.SizeVT()
+	if m.CrashVector != nil {
+		l = m.CrashVector.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4353,7 +4369,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateQuery", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4380,21 +4396,21 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_GateQuery); ok {
-				if err := oneof.GateQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_RejoinQuery); ok {
+				if err := oneof.RejoinQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &GateQuery{}
+				v := &RejoinQuery{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_GateQuery{GateQuery: v}
+				m.Body = &Envelope_RejoinQuery{RejoinQuery: v}
 			}
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateAnswer", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinAnswer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4421,16 +4437,16 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_GateAnswer); ok {
-				if err := oneof.GateAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_RejoinAnswer); ok {
+				if err := oneof.RejoinAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &GateAnswer{}
+				v := &RejoinAnswer{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_GateAnswer{GateAnswer: v}
+				m.Body = &Envelope_RejoinAnswer{RejoinAnswer: v}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -4614,7 +4630,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PledgeStep", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CrashVector", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4641,16 +4657,16 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_PledgeStep); ok {
-				if err := oneof.PledgeStep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_CrashVector); ok {
+				if err := oneof.CrashVector.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &PledgeStep{}
+				v := &CrashVector{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_PledgeStep{PledgeStep: v}
+				m.Body = &Envelope_CrashVector{CrashVector: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -4711,6 +4727,16 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Detour = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorHash", wireType)
+			}
+			m.VectorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VectorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
@@ -6992,7 +7018,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateQuery", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7019,21 +7045,21 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_GateQuery); ok {
-				if err := oneof.GateQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_RejoinQuery); ok {
+				if err := oneof.RejoinQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &GateQuery{}
+				v := &RejoinQuery{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_GateQuery{GateQuery: v}
+				m.Body = &Envelope_RejoinQuery{RejoinQuery: v}
 			}
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GateAnswer", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinAnswer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7060,16 +7086,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_GateAnswer); ok {
-				if err := oneof.GateAnswer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_RejoinAnswer); ok {
+				if err := oneof.RejoinAnswer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &GateAnswer{}
+				v := &RejoinAnswer{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_GateAnswer{GateAnswer: v}
+				m.Body = &Envelope_RejoinAnswer{RejoinAnswer: v}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -7253,7 +7279,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PledgeStep", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CrashVector", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7280,16 +7306,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_PledgeStep); ok {
-				if err := oneof.PledgeStep.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_CrashVector); ok {
+				if err := oneof.CrashVector.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &PledgeStep{}
+				v := &CrashVector{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_PledgeStep{PledgeStep: v}
+				m.Body = &Envelope_CrashVector{CrashVector: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -7350,6 +7376,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Detour = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorHash", wireType)
+			}
+			m.VectorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VectorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)

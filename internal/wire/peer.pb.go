@@ -418,58 +418,6 @@ func (x *Inspection) GetDamage() *api.Damage {
 	return nil
 }
 
-type LostNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Nodes         []uint32               `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LostNodes) Reset() {
-	*x = LostNodes{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostNodes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostNodes) ProtoMessage() {}
-
-func (x *LostNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostNodes.ProtoReflect.Descriptor instead.
-func (*LostNodes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *LostNodes) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
-func (x *LostNodes) GetNodes() []uint32 {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -502,18 +450,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
-	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\";\n" +
-	"\tLostNodes\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes2\xe8\x03\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage2\xe3\x03\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
 	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12U\n" +
 	"\x13ExchangeRevocations\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1e.ledgerline.v1.RevocationLists\x12?\n" +
 	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x12>\n" +
-	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x12<\n" +
-	"\x06GiveUp\x12\x1a.ledgerline.wire.LostNodes\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x127\n" +
+	"\x06GiveUp\x12\x15.ledgerline.wire.Lost\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -527,7 +472,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Identity)(nil),            // 0: ledgerline.wire.Identity
 	(*DiscoverRequest)(nil),     // 1: ledgerline.wire.DiscoverRequest
@@ -535,41 +480,41 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Hello)(nil),               // 3: ledgerline.wire.Hello
 	(*Welcome)(nil),             // 4: ledgerline.wire.Welcome
 	(*Inspection)(nil),          // 5: ledgerline.wire.Inspection
-	(*LostNodes)(nil),           // 6: ledgerline.wire.LostNodes
-	(*api.Node)(nil),            // 7: ledgerline.v1.Node
-	(*Report)(nil),              // 8: ledgerline.wire.Report
-	(*api.Damage)(nil),          // 9: ledgerline.v1.Damage
-	(*emptypb.Empty)(nil),       // 10: google.protobuf.Empty
-	(*Join)(nil),                // 11: ledgerline.wire.Join
-	(*api.RevocationLists)(nil), // 12: ledgerline.v1.RevocationLists
-	(*api.AuditRequest)(nil),    // 13: ledgerline.v1.AuditRequest
+	(*api.Node)(nil),            // 6: ledgerline.v1.Node
+	(*Report)(nil),              // 7: ledgerline.wire.Report
+	(*api.Damage)(nil),          // 8: ledgerline.v1.Damage
+	(*emptypb.Empty)(nil),       // 9: google.protobuf.Empty
+	(*Join)(nil),                // 10: ledgerline.wire.Join
+	(*api.RevocationLists)(nil), // 11: ledgerline.v1.RevocationLists
+	(*api.AuditRequest)(nil),    // 12: ledgerline.v1.AuditRequest
+	(*Lost)(nil),                // 13: ledgerline.wire.Lost
 	(*CatalogReply)(nil),        // 14: ledgerline.wire.CatalogReply
 	(*api.AuditReply)(nil),      // 15: ledgerline.v1.AuditReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	7,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
+	6,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
 	0,  // 1: ledgerline.wire.DiscoverRequest.from:type_name -> ledgerline.wire.Identity
 	0,  // 2: ledgerline.wire.DiscoverReply.identity:type_name -> ledgerline.wire.Identity
-	7,  // 3: ledgerline.wire.DiscoverReply.found:type_name -> ledgerline.v1.Node
+	6,  // 3: ledgerline.wire.DiscoverReply.found:type_name -> ledgerline.v1.Node
 	0,  // 4: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
 	0,  // 5: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
 	0,  // 6: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
-	8,  // 7: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
-	9,  // 8: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
-	10, // 9: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	7,  // 7: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
+	8,  // 8: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
+	9,  // 9: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
 	1,  // 10: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
-	11, // 11: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	12, // 12: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
-	13, // 13: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	10, // 14: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	6,  // 15: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.LostNodes
+	10, // 11: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	11, // 12: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	12, // 13: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	9,  // 14: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	13, // 15: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
 	0,  // 16: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
 	2,  // 17: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
 	14, // 18: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	12, // 19: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	11, // 19: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
 	15, // 20: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
 	5,  // 21: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	10, // 22: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	9,  // 22: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
 	16, // [16:23] is the sub-list for method output_type
 	9,  // [9:16] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -590,7 +535,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,8 @@ type PeerClient interface {
 	ExchangeRevocations(ctx context.Context, in *api.RevocationLists, opts ...grpc.CallOption) (*api.RevocationLists, error)
 	Audit(ctx context.Context, in *api.AuditRequest, opts ...grpc.CallOption) (*api.AuditReply, error)
 	Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error)
-	GiveUp(ctx context.Context, in *LostNodes, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// GiveUp concerns only the catalog's own replicas. The catalog tells the others.
+	GiveUp(ctx context.Context, in *Lost, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type peerClient struct {
@@ -117,7 +118,7 @@ func (c *peerClient) Inspect(ctx context.Context, in *emptypb.Empty, opts ...grp
 	return out, nil
 }
 
-func (c *peerClient) GiveUp(ctx context.Context, in *LostNodes, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *peerClient) GiveUp(ctx context.Context, in *Lost, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, Peer_GiveUp_FullMethodName, in, out, cOpts...)
@@ -143,7 +144,8 @@ type PeerServer interface {
 	ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error)
 	Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error)
 	Inspect(context.Context, *emptypb.Empty) (*Inspection, error)
-	GiveUp(context.Context, *LostNodes) (*emptypb.Empty, error)
+	// GiveUp concerns only the catalog's own replicas. The catalog tells the others.
+	GiveUp(context.Context, *Lost) (*emptypb.Empty, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -172,7 +174,7 @@ func (UnimplementedPeerServer) Audit(context.Context, *api.AuditRequest) (*api.A
 func (UnimplementedPeerServer) Inspect(context.Context, *emptypb.Empty) (*Inspection, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
-func (UnimplementedPeerServer) GiveUp(context.Context, *LostNodes) (*emptypb.Empty, error) {
+func (UnimplementedPeerServer) GiveUp(context.Context, *Lost) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method GiveUp not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
@@ -305,7 +307,7 @@ func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Peer_GiveUp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LostNodes)
+	in := new(Lost)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -317,7 +319,7 @@ func _Peer_GiveUp_Handler(srv interface{}, ctx context.Context, dec func(interfa
 		FullMethod: Peer_GiveUp_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).GiveUp(ctx, req.(*LostNodes))
+		return srv.(PeerServer).GiveUp(ctx, req.(*Lost))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -22,58 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type PledgeStep_Kind int32
-
-const (
-	PledgeStep_OFFER       PledgeStep_Kind = 0
-	PledgeStep_GIVE        PledgeStep_Kind = 1
-	PledgeStep_ASK_RELEASE PledgeStep_Kind = 2
-	PledgeStep_RELEASE     PledgeStep_Kind = 3
-)
-
-// Enum value maps for PledgeStep_Kind.
-var (
-	PledgeStep_Kind_name = map[int32]string{
-		0: "OFFER",
-		1: "GIVE",
-		2: "ASK_RELEASE",
-		3: "RELEASE",
-	}
-	PledgeStep_Kind_value = map[string]int32{
-		"OFFER":       0,
-		"GIVE":        1,
-		"ASK_RELEASE": 2,
-		"RELEASE":     3,
-	}
-)
-
-func (x PledgeStep_Kind) Enum() *PledgeStep_Kind {
-	p := new(PledgeStep_Kind)
-	*p = x
-	return p
-}
-
-func (x PledgeStep_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (PledgeStep_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
-}
-
-func (PledgeStep_Kind) Type() protoreflect.EnumType {
-	return &file_internal_wire_replica_proto_enumTypes[0]
-}
-
-func (x PledgeStep_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use PledgeStep_Kind.Descriptor instead.
-func (PledgeStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14, 0}
-}
-
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +217,9 @@ type Confirm struct {
 	Round uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	Ack   bool                   `protobuf:"varint,5,opt,name=ack,proto3" json:"ack,omitempty"`
 	// In an answer: the term that the follower is in.
-	Current       uint64 `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
+	Current uint64 `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
+	// In an answer: the hash of its crash vector. The answer counts only if the leader's is the same.
+	VectorHash    uint64 `protobuf:"fixed64,7,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,12 +296,20 @@ func (x *Confirm) GetCurrent() uint64 {
 	return 0
 }
 
+func (x *Confirm) GetVectorHash() uint64 {
+	if x != nil {
+		return x.VectorHash
+	}
+	return 0
+}
+
 // Tenure is a leader's word that it leads, for the caller to check with its followers.
 type Tenure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The other voters.
 	Followers     []uint64 `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	VectorHash    uint64   `protobuf:"fixed64,3,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +356,13 @@ func (x *Tenure) GetFollowers() []uint64 {
 		return x.Followers
 	}
 	return nil
+}
+
+func (x *Tenure) GetVectorHash() uint64 {
+	if x != nil {
+		return x.VectorHash
+	}
+	return 0
 }
 
 // Group is a shard's membership as its own log has it.
@@ -633,6 +598,10 @@ type ReplicaMeta struct {
 	Founders *Group `protobuf:"bytes,6,opt,name=founders,proto3" json:"founders,omitempty"`
 	// The replica knows that it has lost entries, votes or state, and has not caught up since.
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Its crash vector, by replica.
+	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
+	// The incarnation of its node in which it has nothing to recover, or 0.
+	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
 	// The space whose state it has given up. It is kept until a snapshot is installed.
 	FormerSpace uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
 	// While it is damaged: where its log ended, if it is sure of that and of its vote.
@@ -711,6 +680,20 @@ func (x *ReplicaMeta) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *ReplicaMeta) GetVector() []*Incarnation {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *ReplicaMeta) GetNormalIn() uint64 {
+	if x != nil {
+		return x.NormalIn
+	}
+	return 0
 }
 
 func (x *ReplicaMeta) GetFormerSpace() uint64 {
@@ -851,8 +834,11 @@ func (x *Mend) GetEntries() []*RaftEntry {
 
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
 type NodeMeta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run that last opened this log.
+	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	// The first of the runs since which the log is known never to have gone back.
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,40 +873,47 @@ func (*NodeMeta) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *NodeMeta) GetGeneration() uint64 {
+func (x *NodeMeta) GetRun() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.Run
 	}
 	return 0
 }
 
-type GateQuery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	To    uint64                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
-	// The asker's run, so that no answer to an earlier run is counted.
-	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	// That of the newest group that the asker knows. A node whose catalog is
-	// older cannot have removed the replica, though its disk may have forgotten it.
-	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	From             uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+func (x *NodeMeta) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
-func (x *GateQuery) Reset() {
-	*x = GateQuery{}
+// Incarnation is the life of a replica from one recovery to the next. They are ordered by number, then by nonce.
+type Incarnation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Random. For a replica that was given up, the version of its shard in the catalog at the time.
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Where its process listens, so that the one which it supersedes can see whether it still runs.
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnation) Reset() {
+	*x = Incarnation{}
 	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GateQuery) String() string {
+func (x *Incarnation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GateQuery) ProtoMessage() {}
+func (*Incarnation) ProtoMessage() {}
 
-func (x *GateQuery) ProtoReflect() protoreflect.Message {
+func (x *Incarnation) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -932,280 +925,298 @@ func (x *GateQuery) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GateQuery.ProtoReflect.Descriptor instead.
-func (*GateQuery) Descriptor() ([]byte, []int) {
+// Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
+func (*Incarnation) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *GateQuery) GetTo() uint64 {
+func (x *Incarnation) GetReplica() uint64 {
 	if x != nil {
-		return x.To
+		return x.Replica
 	}
 	return 0
 }
 
-func (x *GateQuery) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *GateQuery) GetPlacementVersion() uint64 {
-	if x != nil {
-		return x.PlacementVersion
-	}
-	return 0
-}
-
-func (x *GateQuery) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-type GateAnswer struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	From      uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Run       uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Group     *Group                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
-	// Those whom entries not yet applied make voters. Others may know them as such.
-	Promoted []*GroupChange `protobuf:"bytes,7,rep,name=promoted,proto3" json:"promoted,omitempty"`
-	// Those whom such entries remove.
-	Removed []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	// What an earlier run of the asker pledged, if it has not been released.
-	Pledge        *Pledge `protobuf:"bytes,9,opt,name=pledge,proto3" json:"pledge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GateAnswer) Reset() {
-	*x = GateAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GateAnswer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GateAnswer) ProtoMessage() {}
-
-func (x *GateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GateAnswer.ProtoReflect.Descriptor instead.
-func (*GateAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *GateAnswer) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *GateAnswer) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *GateAnswer) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *GateAnswer) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
-	}
-	return 0
-}
-
-func (x *GateAnswer) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *GateAnswer) GetGroup() *Group {
-	if x != nil {
-		return x.Group
-	}
-	return nil
-}
-
-func (x *GateAnswer) GetPromoted() []*GroupChange {
-	if x != nil {
-		return x.Promoted
-	}
-	return nil
-}
-
-func (x *GateAnswer) GetRemoved() []uint64 {
-	if x != nil {
-		return x.Removed
-	}
-	return nil
-}
-
-func (x *GateAnswer) GetPledge() *Pledge {
-	if x != nil {
-		return x.Pledge
-	}
-	return nil
-}
-
-// Pledge is a replica's word that it ignores an absent voter, and where it stood when it began to.
-type Pledge struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Absent uint64                 `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`
-	// What it would have answered at a gate.
-	State         *GateAnswer `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pledge) Reset() {
-	*x = Pledge{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pledge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pledge) ProtoMessage() {}
-
-func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
-func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Pledge) GetAbsent() uint64 {
-	if x != nil {
-		return x.Absent
-	}
-	return 0
-}
-
-func (x *Pledge) GetState() *GateAnswer {
-	if x != nil {
-		return x.State
-	}
-	return nil
-}
-
-// PledgeStep passes between a replica and its witness.
-type PledgeStep struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  PledgeStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.PledgeStep_Kind" json:"kind,omitempty"`
-	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	// GIVE repeats the number of its OFFER, and RELEASE that of its ASK_RELEASE.
-	Number        uint64  `protobuf:"fixed64,4,opt,name=number,proto3" json:"number,omitempty"`
-	Pledge        *Pledge `protobuf:"bytes,5,opt,name=pledge,proto3" json:"pledge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PledgeStep) Reset() {
-	*x = PledgeStep{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PledgeStep) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PledgeStep) ProtoMessage() {}
-
-func (x *PledgeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PledgeStep.ProtoReflect.Descriptor instead.
-func (*PledgeStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *PledgeStep) GetKind() PledgeStep_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return PledgeStep_OFFER
-}
-
-func (x *PledgeStep) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *PledgeStep) GetTo() uint64 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-func (x *PledgeStep) GetNumber() uint64 {
+func (x *Incarnation) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
 	}
 	return 0
 }
 
-func (x *PledgeStep) GetPledge() *Pledge {
+func (x *Incarnation) GetNonce() uint64 {
 	if x != nil {
-		return x.Pledge
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Incarnation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// CrashVector goes to a replica whose message showed that it has another.
+type CrashVector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Vector        []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CrashVector) Reset() {
+	*x = CrashVector{}
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CrashVector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CrashVector) ProtoMessage() {}
+
+func (x *CrashVector) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
+func (*CrashVector) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CrashVector) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CrashVector) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *CrashVector) GetVector() []*Incarnation {
+	if x != nil {
+		return x.Vector
 	}
 	return nil
+}
+
+// RejoinQuery asks a replica to record the asker's new incarnation, and to say where it stands.
+type RejoinQuery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	From   uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To     uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Vector []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	// That of the newest group that the asker knows. A node whose catalog is
+	// older cannot have removed the replica, though its disk may have forgotten it.
+	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RejoinQuery) Reset() {
+	*x = RejoinQuery{}
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejoinQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejoinQuery) ProtoMessage() {}
+
+func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
+func (*RejoinQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RejoinQuery) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RejoinQuery) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RejoinQuery) GetVector() []*Incarnation {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *RejoinQuery) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
+// RejoinAnswer is sent once all that it says is durable.
+type RejoinAnswer struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	From      uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To        uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Vector    []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	Term      uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Group     *Group                 `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	// Those whom entries not yet applied make voters. Others may know them as such.
+	Promoted []*GroupChange `protobuf:"bytes,8,rep,name=promoted,proto3" json:"promoted,omitempty"`
+	// Those whom such entries remove.
+	Removed []uint64 `protobuf:"varint,9,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// The replica knows that it has lost something.
+	Damaged bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Its node answers in its place, having yet to hear of it.
+	Absent        bool `protobuf:"varint,11,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejoinAnswer) Reset() {
+	*x = RejoinAnswer{}
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejoinAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejoinAnswer) ProtoMessage() {}
+
+func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
+func (*RejoinAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RejoinAnswer) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RejoinAnswer) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RejoinAnswer) GetVector() []*Incarnation {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RejoinAnswer) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *RejoinAnswer) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *RejoinAnswer) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetPromoted() []*GroupChange {
+	if x != nil {
+		return x.Promoted
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *RejoinAnswer) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 type SnapshotChunk struct {
@@ -1372,16 +1383,10 @@ func (x *SnapshotAck) GetRefused() bool {
 type Beat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	// The sender's disk generation, synced before it is announced.
-	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The sender has lately heard from the receiver.
 	Hearing bool `protobuf:"varint,3,opt,name=hearing,proto3" json:"hearing,omitempty"`
 	// The sender shares a shard with the receiver, and wants beats in return.
 	Wanted bool `protobuf:"varint,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	// The last generation that the sender heard from the receiver's run before heard_run.
-	EarlierGeneration uint64 `protobuf:"varint,6,opt,name=earlier_generation,json=earlierGeneration,proto3" json:"earlier_generation,omitempty"`
-	// The run of the receiver that the sender last heard.
-	HeardRun uint64 `protobuf:"fixed64,7,opt,name=heard_run,json=heardRun,proto3" json:"heard_run,omitempty"`
 	// The sender is about to stop, and wants no leadership.
 	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender is busy, and its next beat will follow soon.
@@ -1429,13 +1434,6 @@ func (x *Beat) GetRun() uint64 {
 	return 0
 }
 
-func (x *Beat) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 func (x *Beat) GetHearing() bool {
 	if x != nil {
 		return x.Hearing
@@ -1448,20 +1446,6 @@ func (x *Beat) GetWanted() bool {
 		return x.Wanted
 	}
 	return false
-}
-
-func (x *Beat) GetEarlierGeneration() uint64 {
-	if x != nil {
-		return x.EarlierGeneration
-	}
-	return 0
-}
-
-func (x *Beat) GetHeardRun() uint64 {
-	if x != nil {
-		return x.HeardRun
-	}
-	return 0
 }
 
 func (x *Beat) GetStopping() bool {
@@ -1507,17 +1491,21 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x83\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa4\x01\n" +
 	"\aConfirm\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x10\n" +
 	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x18\n" +
-	"\acurrent\x18\x06 \x01(\x04R\acurrent\":\n" +
+	"\acurrent\x18\x06 \x01(\x04R\acurrent\x12\x1f\n" +
+	"\vvector_hash\x18\a \x01(\x06R\n" +
+	"vectorHash\"[\n" +
 	"\x06Tenure\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\"\xdd\x01\n" +
+	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1f\n" +
+	"\vvector_hash\x18\x03 \x01(\x06R\n" +
+	"vectorHash\"\xdd\x01\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
@@ -1533,14 +1521,16 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xb4\x02\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\x87\x03\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
 	"\x05space\x18\x03 \x01(\x04R\x05space\x12!\n" +
 	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
-	"\adamaged\x18\a \x01(\bR\adamaged\x12!\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
+	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
 	"\n" +
 	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"2\n" +
@@ -1551,43 +1541,38 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
-	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"*\n" +
-	"\bNodeMeta\x12\x1e\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\">\n" +
+	"\bNodeMeta\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"o\n" +
+	"\vIncarnation\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"g\n" +
+	"\vCrashVector\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\x94\x01\n" +
+	"\vRejoinQuery\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xec\x02\n" +
+	"\fRejoinAnswer\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"n\n" +
-	"\tGateQuery\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12+\n" +
-	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\x04R\x04from\"\xb5\x02\n" +
-	"\n" +
-	"GateAnswer\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12,\n" +
-	"\x05group\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x128\n" +
-	"\bpromoted\x18\a \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\x12\x18\n" +
-	"\aremoved\x18\b \x03(\x04R\aremoved\x12/\n" +
-	"\x06pledge\x18\t \x01(\v2\x17.ledgerline.wire.PledgeR\x06pledge\"S\n" +
-	"\x06Pledge\x12\x16\n" +
-	"\x06absent\x18\x01 \x01(\x04R\x06absent\x121\n" +
-	"\x05state\x18\x02 \x01(\v2\x1b.ledgerline.wire.GateAnswerR\x05state\"\xea\x01\n" +
-	"\n" +
-	"PledgeStep\x124\n" +
-	"\x04kind\x18\x01 \x01(\x0e2 .ledgerline.wire.PledgeStep.KindR\x04kind\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\x12/\n" +
-	"\x06pledge\x18\x05 \x01(\v2\x17.ledgerline.wire.PledgeR\x06pledge\"9\n" +
-	"\x04Kind\x12\t\n" +
-	"\x05OFFER\x10\x00\x12\b\n" +
-	"\x04GIVE\x10\x01\x12\x0f\n" +
-	"\vASK_RELEASE\x10\x02\x12\v\n" +
-	"\aRELEASE\x10\x03\"\xbf\x01\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12,\n" +
+	"\x05group\x18\a \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x128\n" +
+	"\bpromoted\x18\b \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\x12\x18\n" +
+	"\aremoved\x18\t \x03(\x04R\aremoved\x12\x18\n" +
+	"\adamaged\x18\n" +
+	" \x01(\bR\adamaged\x12\x16\n" +
+	"\x06absent\x18\v \x01(\bR\x06absent\"\xbf\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1600,16 +1585,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\x80\x02\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\x94\x01\n" +
 	"\x04Beat\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x18\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
-	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12-\n" +
-	"\x12earlier_generation\x18\x06 \x01(\x04R\x11earlierGeneration\x12\x1b\n" +
-	"\theard_run\x18\a \x01(\x06R\bheardRun\x12\x1a\n" +
+	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x12\x14\n" +
 	"\x05brisk\x18\t \x01(\bR\x05brisk\x12\x16\n" +
 	"\x06behind\x18\n" +
@@ -1627,51 +1607,49 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(PledgeStep_Kind)(0),    // 0: ledgerline.wire.PledgeStep.Kind
-	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
-	(*RaftEntry)(nil),       // 2: ledgerline.wire.RaftEntry
-	(*Confirm)(nil),         // 3: ledgerline.wire.Confirm
-	(*Tenure)(nil),          // 4: ledgerline.wire.Tenure
-	(*Group)(nil),           // 5: ledgerline.wire.Group
-	(*GroupChange)(nil),     // 6: ledgerline.wire.GroupChange
-	(*Applied)(nil),         // 7: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
-	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
-	(*Mend)(nil),            // 10: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 11: ledgerline.wire.NodeMeta
-	(*GateQuery)(nil),       // 12: ledgerline.wire.GateQuery
-	(*GateAnswer)(nil),      // 13: ledgerline.wire.GateAnswer
-	(*Pledge)(nil),          // 14: ledgerline.wire.Pledge
-	(*PledgeStep)(nil),      // 15: ledgerline.wire.PledgeStep
-	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),     // 17: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),            // 18: ledgerline.wire.Beat
-	(*api.Member)(nil),      // 19: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 20: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 21: ledgerline.v1.Shard.Kind
+	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
+	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
+	(*Confirm)(nil),         // 2: ledgerline.wire.Confirm
+	(*Tenure)(nil),          // 3: ledgerline.wire.Tenure
+	(*Group)(nil),           // 4: ledgerline.wire.Group
+	(*GroupChange)(nil),     // 5: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 6: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 7: ledgerline.wire.ReplicaMeta
+	(*LogEnd)(nil),          // 8: ledgerline.wire.LogEnd
+	(*Mend)(nil),            // 9: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 10: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 11: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 12: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 13: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 14: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 15: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),     // 16: ledgerline.wire.SnapshotAck
+	(*Beat)(nil),            // 17: ledgerline.wire.Beat
+	(*api.Member)(nil),      // 18: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 19: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 20: ledgerline.v1.Shard.Kind
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
-	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	19, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	19, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	19, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	19, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	5,  // 5: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	20, // 6: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	21, // 7: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 8: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	9,  // 9: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	9,  // 10: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	2,  // 11: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	5,  // 12: ledgerline.wire.GateAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 13: ledgerline.wire.GateAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	14, // 14: ledgerline.wire.GateAnswer.pledge:type_name -> ledgerline.wire.Pledge
-	13, // 15: ledgerline.wire.Pledge.state:type_name -> ledgerline.wire.GateAnswer
-	0,  // 16: ledgerline.wire.PledgeStep.kind:type_name -> ledgerline.wire.PledgeStep.Kind
-	14, // 17: ledgerline.wire.PledgeStep.pledge:type_name -> ledgerline.wire.Pledge
+	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
+	18, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	18, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	18, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	18, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	4,  // 5: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	19, // 6: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	20, // 7: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	4,  // 8: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	11, // 9: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	8,  // 10: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	8,  // 11: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 12: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	11, // 13: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 14: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 15: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	4,  // 16: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	5,  // 17: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1689,14 +1667,13 @@ func file_internal_wire_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_replica_proto_goTypes,
 		DependencyIndexes: file_internal_wire_replica_proto_depIdxs,
-		EnumInfos:         file_internal_wire_replica_proto_enumTypes,
 		MessageInfos:      file_internal_wire_replica_proto_msgTypes,
 	}.Build()
 	File_internal_wire_replica_proto = out.File

@@ -23,14 +23,14 @@ const (
 )
 
 // Report is how a replica is doing. Replicas report when they lead, and when
-// they wait at the restart gate. What a report says of replicated state is
+// they wait to rejoin. What a report says of replicated state is
 // committed, so it is true even if its sender has since been deposed.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The term in which the replica leads and serves, or 0.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The nodes that the replica waits for at the restart gate.
+	// The nodes that the replica waits for, to rejoin.
 	WaitingFor []uint32 `protobuf:"varint,3,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The voters that are alive and keeping up, the leader included.
 	HealthyReplicas uint32 `protobuf:"varint,4,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
@@ -41,9 +41,13 @@ type Report struct {
 	Index          *IndexReport     `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
 	Consistency    *api.Consistency `protobuf:"bytes,15,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The leaving members that the shard's log has removed, or will never add.
-	Removed       []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removed []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// The members that the leader knows to be given up, and the catalog does not.
+	GivenUp []uint64 `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// The replica's id, if it waits to rejoin and knows that it has lost something.
+	WaitingDamaged uint64 `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -137,6 +141,20 @@ func (x *Report) GetRemoved() []uint64 {
 		return x.Removed
 	}
 	return nil
+}
+
+func (x *Report) GetGivenUp() []uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *Report) GetWaitingDamaged() uint64 {
+	if x != nil {
+		return x.WaitingDamaged
+	}
+	return 0
 }
 
 type BaseReport struct {
@@ -406,7 +424,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"\xe4\x02\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"\xa8\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -417,7 +435,9 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x04base\x18\x06 \x01(\v2\x1b.ledgerline.wire.BaseReportR\x04base\x122\n" +
 	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12<\n" +
 	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x18\n" +
-	"\aremoved\x18\b \x03(\x04R\aremoved\"\xcf\x01\n" +
+	"\aremoved\x18\b \x03(\x04R\aremoved\x12\x19\n" +
+	"\bgiven_up\x18\x14 \x03(\x04R\agivenUp\x12'\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04R\x0ewaitingDamaged\"\xcf\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +

@@ -1,6 +1,9 @@
 package durability
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,7 +106,8 @@ func TestWhereNobodyCanVouchTheOperatorDecides(t *testing.T) {
 	l.load(writePause)
 	l.Kill(c)
 	l.write(30)
-	l.kill(a, b)
+	l.PowerOff(a)
+	l.PowerOff(b)
 
 	l.restart(a, b)
 	l.awaitStatus(waitingFor("n3"))
@@ -111,24 +115,30 @@ func TestWhereNobodyCanVouchTheOperatorDecides(t *testing.T) {
 		t.Fatalf("%d reads were answered from disks that nobody vouches for", found)
 	}
 
-	reply, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Node: "n3"})
+	reply, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n3"}})
 	if err != nil || reply.NodesTold != 2 {
 		t.Fatalf("giving up: %v, %v", reply, err)
 	}
 	l.write(30)
 	l.verify()
 
+	// The word outlasts the next loss of power.
+	l.PowerOff(a)
+	l.PowerOff(b)
+	l.restart(a, b)
+	l.write(30)
+
 	// The operator was wrong, and no harm comes of it.
 	l.restart(c)
 	l.recovers(a)
 }
 
-// The witness's word can no longer be had, and the old disk of long ago is no reason to wait for it.
-func TestAPledgeEndsWithItsWitnessesDisk(t *testing.T) {
+// The old disk of long ago is no reason to wait for the one that is lost now.
+func TestADiskIsLostWhileAnotherNodeIsDown(t *testing.T) {
 	l := newLab(t, 3, 100)
 	l.load(writePause)
 	restore := copyRunning(l)
-	time.Sleep(time.Second) // Ten generations, by which the peers will know the copy to be old.
+	time.Sleep(time.Second)
 	l.Kill(a)
 	restore()
 	l.restart(a)
@@ -139,5 +149,76 @@ func TestAPledgeEndsWithItsWitnessesDisk(t *testing.T) {
 	l.Kill(b)
 	l.wipe(b)
 	l.restart(b, c)
+	l.recovers(a)
+}
+
+// Plain Raft serves after each of these, and so must we.
+func TestAMajorityOnIntactDisksServes(t *testing.T) {
+	for name, mishap := range map[string]func(*lab){
+		"all stop, and one does not start": func(l *lab) {
+			l.kill(a, b, c)
+			l.restart(a, b)
+		},
+		"one dies during another's planned restart": func(l *lab) {
+			l.Terminate(a)
+			l.Kill(c)
+			l.restart(a)
+		},
+		"two pause in turn": func(l *lab) {
+			l.Freeze(b)
+			time.Sleep(5 * time.Second) // Its links are given up.
+			l.Freeze(c)
+			l.Thaw(b)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 3, 100)
+			l.load(writePause)
+			mishap(l)
+			l.write(30)
+			l.verify()
+		})
+	}
+}
+
+func TestOneCommandRecoversFromTheLastCopy(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	time.Sleep(time.Second) // Every replica has every write, so none may be lost.
+	l.kill(b, c)
+	l.wipe(b)
+	l.restart(b)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if !strings.Contains(strings.Join(status.Problems, " "), "ledgerline give-up n2 n3 --accept-data-loss") {
+			return fmt.Errorf("status does not give the command: %q", status.Problems)
+		}
+		return nil
+	})
+
+	reply, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n2", "n3"}})
+	if err != nil || !slices.ContainsFunc(reply.Risks, func(r *api.Risk) bool { return r.Table != "" && len(r.MinorityLeft) > 0 }) {
+		t.Fatalf("giving up: %v, %v", reply, err)
+	}
+	l.restart(c) // The operator was wrong about this one.
+	l.awaitStatus(healthy)
+	l.recovers(a)
+}
+
+// The two come up once with empty data directories, as if their volumes were not mounted.
+func TestVolumesThatWereNotMountedCostNothing(t *testing.T) {
+	l := newLab(t, 5, 100)
+	l.awaitStatus(settled)
+	const d, e = 3, 4
+	l.kill(d, e)
+	mountD, mountE := l.backUp(d), l.backUp(e)
+	l.wipe(d)
+	l.wipe(e)
+	l.restart(d, e)
+	time.Sleep(2 * longEnough)
+
+	l.kill(d, e)
+	mountD()
+	mountE()
+	l.restart(d, e)
 	l.recovers(a)
 }

@@ -42,7 +42,6 @@ func TestTheFirstFounderNeverFoundsTwice(t *testing.T) {
 		t.Fatalf("a blank node's /readyz gives %d", code)
 	}
 
-	// The other two restart at once, so only the blank node can tell them that the store they wait for is gone.
 	restart(t, cluster, 1, 2)
 	eventually(t, "the founder to rejoin", func() bool { return answers(first, "/readyz") == http.StatusOK })
 	after := awaitHealth(t, c, 3)
@@ -122,7 +121,7 @@ func TestAnOperatorCanGoOnWithoutTheCatalog(t *testing.T) {
 	c := connect(t, cluster)
 	fill(t, c, "records", 20)
 	for i := range 3 {
-		cluster.Kill(i)
+		cluster.PowerOff(i)
 	}
 	restart(t, cluster, 0, 1)
 
@@ -132,7 +131,7 @@ func TestAnOperatorCanGoOnWithoutTheCatalog(t *testing.T) {
 		return !s.CatalogUp && strings.Contains(problems, "waiting for node n3") && strings.Contains(problems, "ledgerline give-up")
 	})
 	for name, want := range map[string]error{"n2": client.ErrInvalid, "n9": client.ErrNotFound} {
-		if _, err := c.GiveUp(t.Context(), &api.GiveUpRequest{Node: name}); !errors.Is(err, want) {
+		if _, err := c.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{name}}); !errors.Is(err, want) {
 			t.Errorf("giving up %s: %v", name, err)
 		}
 	}

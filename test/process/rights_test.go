@@ -97,7 +97,7 @@ func (s *secured) audit(t *testing.T) {
 	operator := s.client(t, s.keys["*:admin"])
 	_, err := operator.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: "n1"}})
 	want(t, "draining one node of three", err, client.ErrInvalid)
-	_, err = operator.GiveUp(t.Context(), &api.GiveUpRequest{Node: "nobody"})
+	_, err = operator.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"nobody"}})
 	want(t, "giving up no node", err, client.ErrNotFound)
 	for _, texts := range [][]string{
 		{"key orders-admin", "127.0.0.1:", "create_index", "by_a", "done"},

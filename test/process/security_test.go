@@ -140,7 +140,7 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 
 	owner := s.client(t, s.keys["orders:admin"])
 	want(t, "dropping another table", owner.Table("accounts").Drop(ctx), client.ErrForbidden)
-	_, err = owner.GiveUp(ctx, &api.GiveUpRequest{Node: "n1"})
+	_, err = owner.GiveUp(ctx, &api.GiveUpRequest{Nodes: []string{"n1"}})
 	want(t, "giving up a node", err, client.ErrForbidden)
 	_, err = owner.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "all-admin"}})
 	want(t, "revoking a key", err, client.ErrForbidden)

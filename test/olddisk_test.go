@@ -20,12 +20,12 @@ const witness, forgetful, third = 0, 1, 2
 // longEnough is many times what a cluster needs to answer, if it is going to.
 const longEnough = 5 * time.Second
 
-// awaitPledges allows for links to be given up. Nothing outside a node shows a pledge.
-func awaitPledges() { time.Sleep(8 * time.Second) }
+// awaitBrokenLinks allows for links to be given up.
+func awaitBrokenLinks() { time.Sleep(8 * time.Second) }
 
 // The last that the witness heard of a node is just what its copied disk holds.
 // It cannot know that the node has gone on since, and has committed with the third.
-func TestAWitnessThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
+func TestAPeerThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
 	for name, restarts := range map[string]bool{"in the same run": false, "in a later run": true} {
 		t.Run(name, func(t *testing.T) {
 			onThreeNodes(t, func(s *stage) {
@@ -35,7 +35,7 @@ func TestAWitnessThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
 				restore := s.copyDisk()
 				s.lab.Cluster.Thaw(forgetful)
 				if restarts {
-					awaitPledges()
+					awaitBrokenLinks()
 					s.lab.Cluster.Terminate(forgetful)
 					s.lab.Revive(forgetful)
 				}
@@ -52,13 +52,11 @@ func TestAWitnessThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
 	}
 }
 
-// The witness holds a pledge, and is cut off before it can release it. The pledge
-// will let the old disk in, so nothing may be committed with the third meanwhile,
-// not even by a later run than the one that gave it.
-func TestAPledgeBindsLaterRunsUntilItIsReleased(t *testing.T) {
+// The two partners are away in turn, and the node commits with each. So neither can speak for it alone.
+func TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone(t *testing.T) {
 	onThreeNodes(t, func(s *stage) {
 		s.lab.Cluster.Freeze(third)
-		awaitPledges()
+		awaitBrokenLinks()
 		s.lab.Kill(forgetful)
 		restore := s.copyDisk()
 		s.lab.Revive(forgetful)
@@ -66,23 +64,41 @@ func TestAPledgeBindsLaterRunsUntilItIsReleased(t *testing.T) {
 
 		lift := s.cutOffWitness()
 		s.lab.Cluster.Thaw(third)
-		s.Timeout = longEnough
-		tried := s.putMany(func(req *api.WriteRequest) {
-			if write := s.Write(req); write.Answered() {
-				t.Errorf("a write got %q behind the witness's back", write.Failure)
-			}
-		})
+		written := s.putMany(s.mustSettle)
 
 		restore()
 		lift()
-		for _, key := range tried { // The checker judges what is found.
-			s.await(func() error {
-				if read := s.Get(s.lab.Accounts, key); !read.Answered() {
-					return errors.New(read.Message)
-				}
-				return nil
-			})
+		s.Timeout = longEnough
+		if read := s.Get(s.lab.Accounts, written[0]); read.Answered() {
+			t.Errorf("a read without the only node that has the write got %q", read.Failure)
 		}
+	})
+}
+
+// A node hangs, a copy of its disk is started elsewhere, and later it wakes.
+func TestAHungNodeIsFencedByItsCopy(t *testing.T) {
+	onThreeNodes(t, func(s *stage) {
+		twin, err := s.lab.Cluster.Clone(forgetful)
+		s.must(err)
+		time.Sleep(longEnough) // For status to notice that the original is silent.
+		s.await(func() error {
+			_, err := s.lab.Leader(t.Context(), api.CatalogShard)
+			return err
+		})
+		s.lab.Cluster.Freeze(witness)
+		written := s.putMany(s.mustSettle)
+
+		twin.Freeze()
+		s.lab.Cluster.Freeze(third)
+		s.lab.Network.Reset(witness)
+		s.lab.Revive(forgetful, witness)
+		s.Timeout = longEnough
+		for _, key := range written[:2] {
+			if read := s.Get(s.lab.Accounts, key); read.Answered() {
+				t.Errorf("a read without the nodes that have the write got %q", read.Failure)
+			}
+		}
+		s.must(twin.Remove())
 	})
 }
 

@@ -1,0 +1,73 @@
+// Package marker keeps, in the machine's memory, how far a node has synced its Raft log.
+//
+// A disk cannot prove that it is not an old copy, but memory that outlived the process can: no backup
+// restores it. So a process that restarts on a machine that did not finds a marker that fits its
+// log, and goes on as plain Raft would. In any other case its replicas ask the others (package rejoin).
+// Losing a marker therefore costs time, and never an answer.
+//
+// A marker is a small file on a file system in memory, named after the node's data directory and
+// locked while the node runs. It is mapped, so keeping it current costs one store for each sync.
+package marker
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Marker says that a run of a node made its log durable up to a position. The zero Marker says nothing.
+type Marker struct {
+	run, position atomic.Uint64
+	// bootedAt is the wall clock's time of the machine's boot, in seconds. It moves if the clock is set,
+	// as it will be if a virtual machine is restored together with its memory.
+	bootedAt atomic.Int64
+}
+
+// Vouches reports whether a log is the one that was last written, given the run that last opened it and its end.
+func (m *Marker) Vouches(run, position uint64) bool {
+	return run != 0 && m.run.Load() == run && position >= m.position.Load()
+}
+
+// Begin is called once the log durably names a new run. For a new store, which has no log,
+// the store's id stands for the run. A crash within Begin leaves a marker that says nothing.
+func (m *Marker) Begin(run, position uint64) {
+	m.Forget()
+	m.position.Store(position)
+	m.run.Store(run)
+}
+
+// Advance must be called after each sync, before anyone is told of it.
+func (m *Marker) Advance(position uint64) { m.position.Store(position) }
+
+// Forget makes the marker say nothing.
+func (m *Marker) Forget() { m.run.Store(0) }
+
+// DefaultDir is where markers are kept unless another place is given.
+func DefaultDir() string { return fmt.Sprintf("/dev/shm/ledgerline-%d", os.Getuid()) }
+
+// Remove deletes a data directory's marker, as a reboot would.
+func Remove(dir, dataDir string) { _ = os.Remove(pathOf(dir, absolute(dataDir))) }
+
+func pathOf(dir, dataDir string) string {
+	return filepath.Join(cmp.Or(dir, DefaultDir()), fmt.Sprintf("%016x", xxhash.Sum64String(dataDir)))
+}
+
+func absolute(path string) string {
+	abs, _ := filepath.Abs(path) // It fails only without a working directory, and then so has the node.
+	return abs
+}
+
+// noteBoot forgets the marker if the machine's clock has been set since it was last opened.
+func (m *Marker) noteBoot(uptime time.Duration) {
+	const tolerance = 2
+	now := time.Now().Add(-uptime).Unix()
+	if then := m.bootedAt.Load(); now < then-tolerance || now > then+tolerance {
+		m.Forget()
+	}
+	m.bootedAt.Store(now)
+}

@@ -1,0 +1,245 @@
+package rejoin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// recovery is what a replica has found out since it began to recover.
+type recovery struct {
+	Start
+	// answers holds those that count, by replica.
+	answers map[uint64]*wire.RejoinAnswer
+	// damaged lists the replicas whose answers did not count, because both they and this one are damaged.
+	damaged []uint64
+	// group is the newest that any answer has shown.
+	group *wire.Group
+	// changes holds the unapplied changes of the group, by the replica that last reported them.
+	changes map[uint64]Changes
+}
+
+// Changes are the changes of a group that are logged, and not yet applied. Others may have applied them.
+type Changes struct {
+	Promoted []*wire.GroupChange
+	Removed  []uint64
+}
+
+// Facts are what the replica knows at one moment, besides its answers.
+type Facts struct {
+	// Group is the one that it has applied, and Last the end of its log.
+	Group *wire.Group
+	Last  Position
+	// Plan is the shard in its node's copy of the catalog, or nil.
+	Plan *api.Shard
+	// Down reports whether a node seems to be down. It decides only how long to wait.
+	Down func(node uint32) bool
+}
+
+func reported(a *wire.RejoinAnswer) Position { return Position{a.LastTerm, a.LastIndex} }
+
+// Answered takes an answer whose vector has been merged.
+func (s *State) Answered(a *wire.RejoinAnswer) {
+	r, theirs := s.recovery, vector(a.Vector)
+	if r == nil || compare(theirs.of(s.self), s.vector.of(s.self)) != 0 {
+		return // It answers another incarnation.
+	}
+	if compare(theirs.of(a.From), s.vector.of(a.From)) != 0 && !a.Absent {
+		return // It comes from one that has been fenced.
+	}
+	if a.Group.GetIndex() > r.group.GetIndex() {
+		r.group = a.Group.CloneVT()
+	}
+	a = a.CloneVT()
+	r.changes[a.From] = Changes{a.Promoted, a.Removed}
+	if a.Damaged && r.Damaged {
+		// A write may have been on these two disks alone.
+		if !slices.Contains(r.damaged, a.From) {
+			r.damaged = append(r.damaged, a.From)
+		}
+		return
+	}
+	// Each answer is enough by itself, so the lowest is kept: the entry that was reported may have been lost since.
+	earlier := r.answers[a.From]
+	if earlier == nil && s.phase == Recovering || earlier != nil && reported(a).Before(reported(earlier)) {
+		r.answers[a.From] = a
+	}
+}
+
+// ToAsk returns the replicas to ask now. It includes all that the catalog lists,
+// since the voters that an old disk knows may all have moved on.
+func (s *State) ToAsk(f Facts) []*api.Member {
+	if s.recovery == nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.union(s.voters(f), f.Plan.GetMembers()...), func(m *api.Member) bool { return s.IsGivenUp(m.Replica) })
+}
+
+// NewestGroup returns the newest group that a recovering replica has heard of.
+func (s *State) NewestGroup(f Facts) *wire.Group {
+	if s.recovery != nil && s.recovery.group.GetIndex() > f.Group.GetIndex() {
+		return s.recovery.group
+	}
+	return f.Group
+}
+
+// Advance moves on as far as the facts allow. If that ends the phase Recovering, it returns the
+// term that the replica must be in, at least, and cast no new vote in. Otherwise it returns 0.
+func (s *State) Advance(f Facts) (term uint64) {
+	if s.phase == Recovering && len(s.unanswered(f)) == 0 {
+		s.phase, term = CatchingUp, 1
+		for _, a := range s.recovery.answers {
+			term = max(term, a.Term)
+		}
+	}
+	if s.phase != CatchingUp {
+		return term
+	}
+	// Nobody can be brought up to the log of a replica that has left and deleted itself.
+	voters := s.voters(f)
+	maps.DeleteFunc(s.recovery.answers, func(from uint64, _ *wire.RejoinAnswer) bool { return !contains(voters, from) })
+	if s.MayVoteFor(f.Last) {
+		s.phase, s.recovery = Normal, nil
+	}
+	return term
+}
+
+// MayVoteFor reports whether a log that ends at last reaches the recovery target.
+func (s *State) MayVoteFor(last Position) bool {
+	if s.recovery != nil {
+		for _, a := range s.recovery.answers {
+			if last.Before(reported(a)) {
+				return false
+			}
+		}
+	}
+	return s.InRaft()
+}
+
+// WaitingFor returns the replicas whose answers are missing, or that are down with a log which this one has yet to reach.
+func (s *State) WaitingFor(f Facts) []*api.Member {
+	switch s.phase {
+	case Recovering:
+		return s.unanswered(f)
+	case CatchingUp:
+		return slices.DeleteFunc(s.voters(f), func(v *api.Member) bool {
+			a := s.recovery.answers[v.Replica]
+			return a == nil || !f.Last.Before(reported(a)) || !f.Down(v.Node)
+		})
+	default:
+		return nil
+	}
+}
+
+// unanswered returns the voters that have not answered, or none if the answers are enough.
+// A voter that seems able to answer is waited for in any case, which costs little and guards against a second old disk.
+func (s *State) unanswered(f Facts) (missing []*api.Member) {
+	spare, expected := s.spareAnswers(f), false
+	for _, v := range s.voters(f) {
+		switch {
+		case s.IsGivenUp(v.Replica) && f.Plan.GetVersion() < s.vector.of(v.Replica).Nonce:
+			// This disk may be older than several losses, each of which was safe by itself. The catalog will say who is left.
+			missing, expected = append(missing, v), true
+		case s.IsGivenUp(v.Replica):
+			spare--
+		case s.recovery.answers[v.Replica] == nil:
+			missing = append(missing, v)
+			expected = expected || !f.Down(v.Node) && !slices.Contains(s.recovery.damaged, v.Replica)
+		}
+	}
+	if !expected && (len(missing) <= spare || s.neverVoted(f)) {
+		return nil
+	}
+	return missing
+}
+
+// spareAnswers returns how many voters' answers are not needed. A majority of five that includes
+// this replica has two other members, so any three of the four others include one of them.
+func (s *State) spareAnswers(f Facts) int {
+	group := s.NewestGroup(f)
+	staying := 0
+	for _, v := range group.Voters {
+		removed := dropped(f.Plan, v, group.PlacementVersion)
+		for _, c := range s.recovery.changes {
+			removed = removed || slices.Contains(c.Removed, v.Replica)
+		}
+		if !removed {
+			staying++
+		}
+	}
+	if staying >= 5 {
+		return 1
+	}
+	return 0
+}
+
+// neverVoted reports whether a majority knows this replica only as a learner.
+// Then no promotion of it has committed, and nothing that it said has counted.
+func (s *State) neverVoted(f Facts) bool {
+	for _, c := range s.recovery.changes {
+		if slices.ContainsFunc(c.Promoted, func(p *wire.GroupChange) bool { return p.Member.Replica == s.self }) {
+			return false
+		}
+	}
+	voters, answered := s.NewestGroup(f).Voters, 0
+	for _, v := range voters {
+		if s.recovery.answers[v.Replica].GetGroup().GetIndex() > 0 {
+			answered++
+		}
+	}
+	return !contains(voters, s.self) && answered > len(voters)/2
+}
+
+// voters returns the other replicas that may have been in a majority with this one: the voters of the
+// newest group known, any that have joined it without that being applied, and one that has only just left.
+func (s *State) voters(f Facts) (others []*api.Member) {
+	add := func(m *api.Member, placementVersion uint64) {
+		gone := dropped(f.Plan, m, placementVersion)
+		if !gone {
+			others = s.union(others, m)
+		}
+		if gone || s.IsGivenUp(m.Replica) {
+			// It can no longer say who took its place, or whom it helped to promote.
+			others = s.union(others, f.Plan.GetMembers()...)
+		}
+	}
+	group := s.NewestGroup(f)
+	voters := group.Voters
+	if len(voters) == 0 {
+		voters = f.Plan.GetMembers()
+	}
+	for _, v := range voters {
+		add(v, group.PlacementVersion)
+		for _, p := range s.recovery.changes[v.Replica].Promoted {
+			add(p.Member, p.PlacementVersion)
+		}
+	}
+	// It may not have applied its removal, and be campaigning with a vote that this disk has
+	// forgotten. Once the removal is sealed its log is too short, and then the catalog drops it.
+	if m := group.Removed; m != nil && !dropped(f.Plan, m, group.PlacementVersion) {
+		others = s.union(others, m)
+	}
+	return others
+}
+
+// dropped reports whether the catalog has dropped a member since the version by which it was one.
+// It does that once the member's removal is committed, and the member then deletes itself.
+func dropped(plan *api.Shard, m *api.Member, version uint64) bool {
+	return plan != nil && plan.Version >= version && !contains(plan.Members, m.Replica)
+}
+
+// union adds the members that are neither there nor this replica.
+func (s *State) union(to []*api.Member, members ...*api.Member) []*api.Member {
+	for _, m := range members {
+		if m.Replica != s.self && !contains(to, m.Replica) {
+			to = append(to, m)
+		}
+	}
+	return to
+}
+
+func contains(members []*api.Member, replica uint64) bool {
+	return slices.ContainsFunc(members, func(m *api.Member) bool { return m.Replica == replica })
+}

@@ -1,0 +1,195 @@
+// Package rejoin is the restart rule: how a replica whose disk may be an old copy gets back
+// into its Raft group, and how its earlier incarnations are kept out.
+//
+// Raft assumes that a disk remembers. A restored disk has forgotten votes and entries, and looks
+// perfectly valid. So a replica that cannot prove its disk current goes through three phases.
+//
+//  1. Recovering. It takes no part in Raft. It numbers a new incarnation of itself, and asks the
+//     other voters to record that and to say where they stand. It needs so many answers that every
+//     majority which it was ever part of has a member among them: both of two, or three of four.
+//  2. Catching up. It enters the highest term reported, as if it had voted in it. It takes
+//     entries, but does not campaign or serve, and votes only for a log that reaches the recovery
+//     target: the latest entry reported.
+//  3. Normal. Its own log has reached the target.
+//
+// Each replica keeps a crash vector, which has the latest incarnation of every replica. Two replicas
+// heed each other only while their vectors are equal, and otherwise merge them. So once a replica has
+// answered, it is in no majority with an earlier incarnation of the asker: neither with its delayed
+// messages, nor with a process that was only hung. That process learns that it is superseded.
+//
+// Nothing but an operator's word stands in for a missing answer. A store that seems lost may only
+// be unmounted, or may have left the group long ago and handed everything on. An operator gives a
+// replica up by entering an incarnation of it that can never be superseded.
+//
+// The package does no I/O and reads no clock. Its caller must store the vector before it sends
+// anything that depends on it. model/restart.pml and model/moves.pml check the rule. The method is
+// from Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage", 2017.
+package rejoin
+
+import (
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Phase is how far a replica may take part in its group.
+type Phase int
+
+// A replica goes from Recovering through CatchingUp to Normal, and may end in either of the last two.
+const (
+	Recovering Phase = iota
+	CatchingUp
+	Normal
+	// Superseded means that another process has recovered from a copy of this replica.
+	Superseded
+	// GivenUp means that an operator has declared this replica lost.
+	GivenUp
+)
+
+func (p Phase) String() string {
+	return [...]string{"recovering", "catching up", "normal", "superseded", "given up"}[p]
+}
+
+// Position is a place in a Raft log.
+type Position struct{ Term, Index uint64 }
+
+// Before reports whether a log that ends at p is less up to date than one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// State is one replica's part in the rule.
+type State struct {
+	self   uint64
+	phase  Phase
+	vector vector
+	hash   uint64
+	// recovery is nil unless the phase is Recovering or CatchingUp.
+	recovery *recovery
+}
+
+// Resume returns the state of a replica that is known to have forgotten nothing.
+func Resume(self uint64, stored []*wire.Incarnation) *State {
+	s := &State{self: self, phase: Normal}
+	s.setVector(stored)
+	if s.IsGivenUp(self) {
+		s.phase = GivenUp
+	}
+	return s
+}
+
+// Start says what a replica knows when it begins to recover.
+type Start struct {
+	// Nonce is random. It tells this incarnation from any other with the same number.
+	Nonce uint64
+	// Address is where this process listens.
+	Address string
+	// Damaged says that the replica knows that it has lost something.
+	Damaged bool
+	// Changes are those of the group that its log holds, and that it will not apply by itself.
+	Changes Changes
+}
+
+// Recover begins a new incarnation.
+func (s *State) Recover(start Start) {
+	if s.phase == GivenUp {
+		return
+	}
+	s.phase = Recovering
+	s.recovery = &recovery{Start: start, answers: map[uint64]*wire.RejoinAnswer{}, changes: map[uint64]Changes{s.self: start.Changes}}
+	s.outbid(s.vector.of(s.self))
+}
+
+// outbid numbers this incarnation above another. The answers so far did not fence that one.
+func (s *State) outbid(other *wire.Incarnation) {
+	r := s.recovery
+	s.setVector(s.vector.with(&wire.Incarnation{Replica: s.self, Number: other.GetNumber() + 1, Nonce: r.Nonce, Address: r.Address}))
+	clear(r.answers)
+}
+
+// Phase returns the present phase.
+func (s *State) Phase() Phase { return s.phase }
+
+// InRaft reports whether the replica may vote, acknowledge and confirm.
+func (s *State) InRaft() bool { return s.phase == CatchingUp || s.phase == Normal }
+
+// Vector returns the crash vector, which must not be changed.
+func (s *State) Vector() []*wire.Incarnation { return s.vector }
+
+// Hash stands for the vector in messages.
+func (s *State) Hash() uint64 { return s.hash }
+
+// Latest returns the latest incarnation of a replica, or nil if it has had only one.
+func (s *State) Latest(replica uint64) *wire.Incarnation { return s.vector.of(replica) }
+
+// IsGivenUp reports whether an operator has declared a replica lost.
+func (s *State) IsGivenUp(replica uint64) bool { return s.vector.of(replica).GetNumber() == givenUp }
+
+// CountGivenUp returns how many of the shard's replicas have ever been given up.
+func (s *State) CountGivenUp() (count uint64) {
+	for _, i := range s.vector {
+		if i.Number == givenUp {
+			count++
+		}
+	}
+	return count
+}
+
+// Merge takes in another replica's vector, and returns the replicas of which it had a later incarnation.
+// The caller must forget what their earlier incarnations have said, unless that has already counted.
+func (s *State) Merge(from uint64, theirs []*wire.Incarnation) (fenced []uint64) {
+	if s.IsGivenUp(from) {
+		return nil // Two sides of a partition that were each given up would otherwise end each other.
+	}
+	for _, i := range theirs {
+		if s.learn(i) {
+			fenced = append(fenced, i.Replica)
+		}
+	}
+	return fenced
+}
+
+// GiveUp carries out an operator's word that a replica is lost, and reports whether that is news. The version
+// is that of the shard in the catalog. Whoever goes without the replica's answer must know at least that one.
+func (s *State) GiveUp(replica, placementVersion uint64) bool {
+	return !s.IsGivenUp(replica) && s.learn(&wire.Incarnation{Replica: replica, Number: givenUp, Nonce: placementVersion})
+}
+
+// MustRecover reports whether a replica has to recover because voters were given up. The rest then make up the group,
+// which is a change that no log has decided. That is harmless only if a majority is as large as before.
+func (s *State) MustRecover(group *wire.Group, unapplied Changes) bool {
+	left := 0
+	for _, v := range group.Voters {
+		if !s.IsGivenUp(v.Replica) {
+			left++
+		}
+	}
+	return left/2 < len(group.Voters)/2 || len(unapplied.Promoted)+len(unapplied.Removed) > 0
+}
+
+func (s *State) learn(i *wire.Incarnation) (news bool) {
+	if compare(i, s.vector.of(i.Replica)) <= 0 {
+		return false
+	}
+	s.setVector(s.vector.with(i.CloneVT()))
+	switch {
+	case i.Replica != s.self:
+		s.forgetAnswerOf(i.Replica)
+	case i.Number == givenUp:
+		s.phase, s.recovery = GivenUp, nil
+	case s.phase == Recovering:
+		s.outbid(i)
+	default:
+		s.phase, s.recovery = Superseded, nil
+	}
+	return true
+}
+
+// forgetAnswerOf drops the answer of an incarnation that has been fenced. It may have come from a
+// hung process that knew nothing of recent times. Once the answers have been acted on they stay, as
+// the recovery target, unless nobody can ever be brought up to it.
+func (s *State) forgetAnswerOf(replica uint64) {
+	if s.phase == Recovering || s.phase == CatchingUp && s.IsGivenUp(replica) {
+		delete(s.recovery.answers, replica)
+	}
+}
+
+func (s *State) setVector(v vector) { s.vector, s.hash = v, v.hash() }

@@ -1,0 +1,13 @@
+package shard
+
+// When an operator gives a replica up, entries that others have acted on may be lost with it. The shard then
+// begins a new era: its terms jump, and so must every other number that its machine hands out, so that
+// none from the lost entries is used again.
+
+const eraBits = 32
+
+// Era returns how many of a shard's replicas had been given up by some term.
+func Era(term uint64) uint64 { return term >> eraBits }
+
+// FirstTermOfEra returns a term that is later than all those of earlier eras.
+func FirstTermOfEra(era uint64) uint64 { return era << eraBits }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,6 +60,17 @@ type checks struct {
 	notBefore time.Duration
 }
 
+// checkTurn deals out a lane's routine checks in the order of the shards, so that none keeps the others waiting.
+type checkTurn struct {
+	last   uint32
+	freeAt time.Duration
+}
+
+// isFor lets the shards up to the last one go again only once those after it have had a tick.
+func (c checkTurn) isFor(id uint32, now time.Duration) bool {
+	return now >= c.freeAt && (id > c.last || now >= c.freeAt+2*shard.TickInterval)
+}
+
 // comparison is the check of one span.
 type comparison struct {
 	from    []byte
@@ -84,11 +96,11 @@ func (t *term) tickChecks(now time.Duration) {
 		t.gatherChecksums(c.open, now)
 	case len(c.requests) > 0:
 		t.compare(&comparison{from: bytes.Clone(c.requests[0].GetCheckReplicas().Cursor), beganAt: now})
-	case now >= t.r.set.checkAt && t.checkIsDue(now):
+	case t.r.set.checkTurn.isFor(t.r.shard, now) && t.checkIsDue(now):
 		t.compare(&comparison{from: t.r.applied.CheckCursor, beganAt: now, routine: true})
 	}
 	if c.open != nil && c.open.routine {
-		t.r.set.checkAt = now + shard.TickInterval + t.r.set.Checks.rest()
+		t.r.set.checkTurn = checkTurn{t.r.shard, now + shard.TickInterval + t.r.set.Checks.rest()}
 	}
 }
 
@@ -212,6 +224,9 @@ func judge(voters []*api.Member, sums []memberSum) *wire.CheckVerdict {
 func (r *replica) applyCheck(data []byte) *wire.CheckSpan {
 	command := &wire.CheckCommand{}
 	wire.MustDecode(command, data)
+	if command.Span == nil && command.Verdict == nil {
+		r.set.Fatal(fmt.Errorf("entry %d of shard %d has a command that this version of Ledgerline does not know", r.applied.Index, r.shard))
+	}
 	if verdict := command.Verdict; verdict != nil {
 		r.endHashing()
 		record(r.applied, verdict)

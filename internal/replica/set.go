@@ -30,7 +30,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -103,7 +102,7 @@ type Set struct {
 	afterSync  []func()
 	transfers  int // snapshots being sent
 	warmer     warmer
-	checkAt    time.Duration // no routine consistency check begins before this
+	checkTurn  checkTurn
 	stopping   bool
 	scratch    outgoing
 	lent       lent

@@ -42,11 +42,14 @@ func TestAReplicaThatGivesUpItsStateIsRebuilt(t *testing.T) {
 }
 
 // plainWorld is a cluster with no faults but those that the test makes.
-func plainWorld(t *testing.T, seed uint64) *world {
+func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
 	w := &world{schedule: newSchedule(seed, Story{}), homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, calm: true, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 1 << 20, snapshotChunkBytes: 256,
 	}}
+	for _, f := range adjust {
+		f(&w.settings)
+	}
 	t.Cleanup(func() {
 		if w.err != nil {
 			t.Errorf("seed %d: %v", seed, w.err)

@@ -16,7 +16,7 @@ import (
 // Every replica's part in a consistency check (consistency.go): it takes a snapshot at the
 // entry that names a span, and hashes that span off the lane, in steps that the lane paces.
 
-// A step takes about 100 µs if its keys are in memory.
+// A step takes about 200 µs if its keys are in memory.
 const hashStepBytes = 64 << 10
 
 // firstMachineKey follows all of the host's keys.
@@ -61,8 +61,10 @@ func (r *replica) continueHashing(h *hashing) {
 			return
 		}
 		h.holders.Add(1)
+		before := h.size
 		r.set.Lane.Offload(h.step, func() {
 			finish()
+			r.set.Counters.CheckedBytes.Add(h.size - before)
 			switch {
 			case r.hashing != h:
 			case h.next != nil && h.size < h.limit:
@@ -70,7 +72,6 @@ func (r *replica) continueHashing(h *hashing) {
 			default:
 				h.release()
 				h.result = &wire.Checksum{Index: h.index, From: r.id, Sum: h.digest.Sum64(), Bytes: h.size, Next: h.next}
-				r.set.Counters.CheckedBytes.Add(h.size)
 				r.sendChecksum(r.nodeOf(r.leader), h.result)
 			}
 		})

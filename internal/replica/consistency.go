@@ -26,7 +26,11 @@ import (
 const (
 	// DefaultCheckInterval is how often each shard is checked, unless told otherwise.
 	DefaultCheckInterval = 24 * time.Hour
-	defaultSpanBytes     = 16 << 20
+	// Hashing runs a hundred times slower under load or from disk, and slower still when a lane has
+	// many spans at once. So a leader starts small, and sizes its spans to take about spanTime.
+	minSpanBytes = 256 << 10
+	maxSpanBytes = 16 << 20
+	spanTime     = 4 * time.Second
 	// A checksum that takes longer is given up.
 	checkTimeout     = 45 * time.Second
 	askChecksumAfter = 500 * time.Millisecond
@@ -43,7 +47,7 @@ const (
 type CheckOptions struct {
 	// Interval is the time from the end of a shard's check to the start of its next.
 	Interval time.Duration
-	// SpanBytes may be lowered, to cut small shards into many spans.
+	// SpanBytes may be fixed, to cut small shards into many spans.
 	SpanBytes int
 }
 
@@ -58,6 +62,7 @@ type checks struct {
 	requests []*shard.Request
 	// No routine check begins before this.
 	notBefore time.Duration
+	spanBytes int
 }
 
 // checkTurn deals out a lane's routine checks in the order of the shards, so that none keeps the others waiting.
@@ -120,7 +125,7 @@ func (t *term) checkIsDue(now time.Duration) bool {
 
 func (t *term) compare(c *comparison) {
 	t.checks.open = c
-	span := &wire.CheckSpan{From: c.from, Bytes: uint64(cmp.Or(t.r.set.Checks.SpanBytes, defaultSpanBytes))}
+	span := &wire.CheckSpan{From: c.from, Bytes: uint64(cmp.Or(t.r.set.Checks.SpanBytes, t.checks.spanBytes))}
 	t.proposeCheck(&wire.CheckCommand{Span: span}, func() {
 		group := t.r.applied.Group
 		c.index, c.askedAt = t.r.applied.Index, t.Now()
@@ -170,6 +175,9 @@ func (t *term) conclude(c *comparison) {
 	verdict := judge(t.r.voters(), c.sums)
 	verdict.From, verdict.At = c.from, t.Wall().Unix()
 	result := verdict.Result
+	if len(result.Cursor) > 0 || len(result.Absent) > 0 { // The last span of a shard may be of any size.
+		t.checks.resize(t.Now() - c.beganAt)
+	}
 	if result.Differs() {
 		t.r.set.Counters.Differences.Add(1)
 		t.r.logger.Error("replicas differ", "entry", c.index, "compared", result.Compared, "differing", result.Differing, "no_majority", result.NoMajority)
@@ -185,6 +193,14 @@ func (t *term) conclude(c *comparison) {
 			}
 		}
 	})
+}
+
+func (c *checks) resize(took time.Duration) {
+	if took < spanTime/2 {
+		c.spanBytes = min(2*c.spanBytes, maxSpanBytes)
+	} else if took > 2*spanTime {
+		c.spanBytes = max(c.spanBytes/4, minSpanBytes)
+	}
 }
 
 // judge compares the checksums of one span. A learner is held to the majority, but is no part of it.

@@ -72,7 +72,7 @@ func (r *replica) beginTerm() {
 	now := r.set.Lane.Now()
 	t := &term{number: r.raft.BasicStatus().GetTerm(), followers: map[uint64]*follower{}, majorityAt: now, heartbeatAt: now}
 	t.env = env{r, func() bool { return r.term == t }}
-	t.checks.notBefore = now + r.set.Checks.delay()
+	t.checks = checks{notBefore: now + r.set.Checks.delay(), spanBytes: minSpanBytes}
 	r.term = t
 	r.set.Counters.Elections.Add(1)
 }

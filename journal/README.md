@@ -25,6 +25,8 @@ machines, and each file says how far to trust its own.
 - [founding](founding.md): a cluster is bootstrapped once, and its nodes find each other when all have moved.
 - [readiness](readiness.md): `/readyz` reads from a shard.
 - [dropping](dropping.md): a drop waits for a fence in every shard, and keeps its name until then.
+- [consistency-checks](consistency-checks.md): replicas compare checksums span by span, and the majority decides.
+- [five-replicas](five-replicas.md): three or five, for each table and for the catalog, and changed online.
 - [placement](placement.md): where replicas go, and how they move.
 - [documents-and-keys](documents-and-keys.md): records stay bytes, and all numbers have one key encoding.
 

@@ -41,6 +41,8 @@ var faults = []fault{
 	{"drop-cut-off", 3, (*nemesis).dropCutOff},
 	{"reboot", 4, (*nemesis).reboot},
 	{"clone-and-wake", 2, (*nemesis).cloneAndWake},
+	{"damage-files", 4, (*nemesis).damageFiles},
+	{"mixed-ages", 2, (*nemesis).mixedAges},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

@@ -75,7 +75,12 @@ func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *La
 func (lab *Lab) flags(i int) []string {
 	proxy, err := lab.Network.Proxy(i)
 	lab.complain(err)
+	logRetain := "0"
+	if lab.cfg.Workload.Seed%4 == 3 {
+		logRetain = "2MiB" // Segments are dropped, the engine is flushed often, and a node that was away needs snapshots.
+	}
 	return append([]string{
+		"--log-retain", logRetain, "--snapshot-table-size", "8KiB",
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
 		"--check-interval", checkInterval.String(),
 		// About a fifth of the mix adds an open order to the index by status.

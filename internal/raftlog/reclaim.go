@@ -131,7 +131,7 @@ func (s *Store) recycle(numbers []uint32) error {
 	s.mu.spares = append(s.mu.spares, numbers[:kept]...)
 	s.mu.Unlock()
 	for _, number := range numbers[kept:] {
-		if err := s.folder.fs.Remove(s.folder.name(number, segmentSuffix)); err != nil {
+		if err := s.folder.fs.Remove(s.folder.name(number, segmentSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -44,6 +44,8 @@ func (w *world) drawLoss() func() {
 		return w.emptyDisk
 	case w.act == 0 && w.chance(40):
 		return nil
+	case w.chance(30):
+		return w.damageDisk
 	}
 	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState)
 }

@@ -58,6 +58,7 @@ type disk struct {
 	view   *api.Delta
 	files  *vfs.MemFS
 	engine *memkv.Engine
+	hasLog bool
 	// used holds the replicas that have applied an entry here.
 	used map[uint64]bool
 }
@@ -84,12 +85,15 @@ type process struct {
 }
 
 func (m *machine) newDisk() *disk {
-	return &disk{store: m.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: memkv.New(), used: map[uint64]bool{}}
+	engine := memkv.New()
+	engine.TableKeys = 8
+	return &disk{store: m.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: engine, used: map[uint64]bool{}}
 }
 
 func (m *machine) replaceDisk() {
 	m.disk = m.newDisk()
 	m.marker.Begin(m.disk.store, 0)
+
 }
 
 // image returns the disk as a loss of power at this instant would leave it.
@@ -168,6 +172,7 @@ func (m *machine) start(run uint64) {
 	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[uint32]*watched{}}
 	p.format = m.newestFormat()
 	m.process, m.dark, m.homes[d.node] = p, false, m
+	d.hasLog = true
 	p.checkDeleted(d)
 	defer p.upgradeIfStopped()
 	p.host = host.New(host.Config{
@@ -192,7 +197,7 @@ func (m *machine) start(run uint64) {
 }
 
 func (w *world) openLogs(d *disk) *raftlog.Store {
-	return must(raftlog.Open(raftlog.Config{FS: d.files, Dir: "log", SegmentBytes: 8 << 10, RetainBytes: w.retainBytes}))
+	return must(raftlog.Open(raftlog.Config{FS: d.files, Dir: "log", SegmentBytes: 8 << 10, RetainBytes: w.retainBytes, MustExist: d.hasLog}))
 }
 
 // crash loses whatever was not synced. If only the process dies, its peers hear of it.
@@ -203,7 +208,7 @@ func (m *machine) crash(power bool) {
 	}
 	m.note("%s crashes (power lost: %v)", m, power)
 	if m.chance(30) {
-		must(p.logs.Sync()) // The sync ended, but nobody learned of it.
+		_, _ = p.logs.Sync() // The sync ended, but nobody learned of it. It fails if the log has met damage.
 	}
 	m.count(p.host.Stats())
 	m.process, m.dark, m.disk = nil, power, m.image()
@@ -232,6 +237,7 @@ func (p *process) alive() bool { return p.machine.process == p }
 
 // do runs f as soon as the process is awake, unless it dies first.
 func (p *process) do(f func()) {
+	defer p.restartIfDamaged()
 	switch {
 	case p.hung():
 		p.frozen = append(p.frozen, f)
@@ -288,6 +294,7 @@ func (p *process) postpone() bool {
 }
 
 func (p *process) turn() {
+	defer p.restartIfDamaged()
 	if p.turnDue = false; !p.alive() || p.now < p.thawAt {
 		return
 	}
@@ -313,6 +320,7 @@ func (p *process) turn() {
 }
 
 func (p *process) sync() {
+	defer p.restartIfDamaged()
 	if p.syncDue = false; p.alive() && must(p.logs.Sync()) {
 		p.wake()
 	}

@@ -59,6 +59,7 @@ type Stats struct {
 	Faults, OldDisks, LaterActs          int
 	Elections, Snapshots, Moves, Spreads int
 	Builds, FailedBuilds, Rebuilds       int
+	Damaged, DamagedPairs                int
 	Compared, Differences, Fives         int
 	Drops, Upgrades, TooOld              int
 	Random                               RandomStats
@@ -70,6 +71,7 @@ func (s *Stats) Add(t Stats) {
 		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
+		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Random.plus(t.Random),

@@ -117,6 +117,21 @@ func TestTwoDamagedNodesMendEachOther(t *testing.T) {
 	l.recovers(c)
 }
 
+// With both copies of its MANIFEST cut, the engine goes back to between two tables of a snapshot.
+func TestHalfASnapshotDoesNotPassForWhole(t *testing.T) {
+	l := newLab(t, 3, largeNote, "--snapshot-table-size", "8KiB")
+	l.write(200)
+	l.replaceDisk(a)
+	l.awaitStatus(healthy)
+	l.Kill(a)
+	l.damage(a, "data/*MANIFEST-*", halve)
+	l.restart(a)
+	l.awaitStatus(reportsDamage("n1"))
+	l.recovers(b)
+	l.restart(b)
+	l.recovers(c)
+}
+
 // A log that has lost its end looks torn, and the data is ahead of it.
 func TestATruncatedLogIsAnOldDisk(t *testing.T) {
 	l := newLab(t, 3, 1000)

@@ -138,12 +138,12 @@ func (r *repair) copySpaces(to *Engine) error {
 		EventListener: &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
 	if err != nil {
-		r.Log.Error("none of the data can be read", "error", err)
+		r.Log.Error("none of the data can be read", "error", err.Error())
 		return nil
 	}
 	for id, ok := nextSpace(from, 0); ok; id, ok = nextSpace(from, id+1) {
 		if err := copySpace(from, to, id); err != nil {
-			r.Log.Error("the state of a replica cannot be read", "space", id, "error", err)
+			r.Log.Error("the state of a replica cannot be read", "space", id, "error", err.Error())
 			to.Drop(id)
 		}
 		if id == math.MaxUint64 {

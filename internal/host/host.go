@@ -160,6 +160,13 @@ func (h *Host) recover() {
 	}
 }
 
+// logsMayBeMissing reports whether a replica's whole log may have been in a gap. If the
+// other logs have been summarized since, it would have been too. It is asked before they are opened.
+func (h *Host) logsMayBeMissing() bool {
+	logs := slices.DeleteFunc(h.cfg.Logs.Logs(), func(l *raftlog.Log) bool { return l.ID() == nodeLog })
+	return len(h.cfg.Logs.Damage()) > 0 && (len(logs) == 0 || slices.ContainsFunc(logs, (*raftlog.Log).Doubtful))
+}
+
 // Run works until the context ends or the log fails.
 func (h *Host) Run(ctx context.Context, sockets lane.Sockets) error {
 	ctx, cancel := context.WithCancel(ctx)

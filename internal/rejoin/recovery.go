@@ -54,7 +54,7 @@ func (s *State) Answered(a *wire.RejoinAnswer) {
 	}
 	a = a.CloneVT()
 	r.changes[a.From] = Changes{a.Promoted, a.Removed}
-	if a.Damaged && r.Damaged {
+	if a.Damaged && r.Damaged && !r.covers(a.FormerEnd) && !r.covers(r.FormerEnd) {
 		// A write may have been on these two disks alone.
 		if !slices.Contains(r.damaged, a.From) {
 			r.damaged = append(r.damaged, a.From)
@@ -66,6 +66,17 @@ func (s *State) Answered(a *wire.RejoinAnswer) {
 	if earlier == nil && s.phase == Recovering || earlier != nil && reported(a).Before(reported(earlier)) {
 		r.answers[a.From] = a
 	}
+}
+
+// covers reports whether an undamaged replica's log is as up to date as one that was lost.
+// Then it has every committed entry of that one, which is what a vote relies on too.
+func (r *recovery) covers(lost *wire.LogEnd) bool {
+	for _, a := range r.answers {
+		if lost != nil && !a.Damaged && !reported(a).Before(Position{lost.Term, lost.Index}) {
+			return true
+		}
+	}
+	return false
 }
 
 // ToAsk returns the replicas to ask now. It includes all that the catalog lists,
@@ -88,7 +99,7 @@ func (s *State) NewestGroup(f Facts) *wire.Group {
 // Advance moves on as far as the facts allow. If that ends the phase Recovering, it returns the
 // term that the replica must be in, at least, and cast no new vote in. Otherwise it returns 0.
 func (s *State) Advance(f Facts) (term uint64) {
-	if s.phase == Recovering && len(s.unanswered(f)) == 0 {
+	if s.phase == Recovering && len(s.unanswered(f)) == 0 && !s.lostTheOnlyCopy(f) {
 		s.phase, term = CatchingUp, 1
 		for _, a := range s.recovery.answers {
 			term = max(term, a.Term)
@@ -104,6 +115,12 @@ func (s *State) Advance(f Facts) (term uint64) {
 		s.phase, s.recovery = Normal, nil
 	}
 	return term
+}
+
+// lostTheOnlyCopy reports whether a damaged replica is, for all that it has heard, the only voter that there has been.
+func (s *State) lostTheOnlyCopy(f Facts) bool {
+	voters := s.NewestGroup(f).Voters
+	return s.recovery.Damaged && len(voters) == 1 && voters[0].Replica == s.self
 }
 
 // MayVoteFor reports whether a log that ends at last reaches the recovery target.

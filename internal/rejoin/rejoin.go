@@ -84,6 +84,8 @@ type Start struct {
 	Address string
 	// Damaged says that the replica knows that it has lost something.
 	Damaged bool
+	// FormerEnd is where its log ended then, if it is sure of that and of its vote.
+	FormerEnd *wire.LogEnd
 	// Changes are those of the group that its log holds, and that it will not apply by itself.
 	Changes Changes
 }

@@ -18,6 +18,7 @@ import (
 //     asks the other replicas for them, which needs no leader. Once it has them all it is as it was.
 //     So two replicas that have lost different entries mend each other.
 //   - Its state, or perhaps its vote: it is damaged until a leader has brought it up to date.
+//     If it knows where its log ended, a second damaged replica need not hold that up (package rejoin).
 //
 // The method is from Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage", 2018.
 

@@ -40,7 +40,7 @@ func (r *replica) recover() {
 	// The last run may have applied the entries after the commit index too, for that is not synced by itself.
 	_, _, commit := r.log.HardState()
 	r.rejoin.Recover(rejoin.Start{
-		Nonce: r.set.Lane.Rand().Uint64(), Address: r.set.Address, Damaged: r.meta.Damaged,
+		Nonce: r.set.Lane.Rand().Uint64(), Address: r.set.Address, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
 		Changes: r.changesAfter(max(commit, r.applied.Index)),
 	})
 	r.storeRejoin()
@@ -93,7 +93,7 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 	}
 	changes := r.changesAfter(r.applied.Index)
 	answer := &wire.RejoinAnswer{
-		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged,
+		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
 		Term: status.GetTerm(), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since

@@ -64,8 +64,8 @@ type Site struct {
 	Log      *slog.Logger
 	Counters *Counters
 	Terms    *Terms
-	// LogDamaged says that records of the Raft log were found to be lost when it was opened.
-	LogDamaged bool
+	// LogsMissing says that damage may have taken every record of some replica's log.
+	LogsMissing bool
 	// Cold reports whether reads of the engine are apt to wait for the disk.
 	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
@@ -150,8 +150,8 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	switch {
 	case m.Run == s.Run || s.FirstRun:
 		meta.NormalIn = s.Incarnation
-	case s.LogDamaged:
-		meta.Damaged = true // All its records may have been in a gap.
+	case s.LogsMissing:
+		meta.Damaged = true
 		s.mustHaveOthers(sh.Id)
 	}
 	log.SetMeta(wire.Encode(meta))

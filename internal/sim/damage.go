@@ -128,11 +128,14 @@ func (w *world) canMend(images map[*machine]*disk) bool {
 			return false // It may pass for a torn write.
 		}
 		for _, l := range logs.Logs() {
-			var meta wire.ReplicaMeta
-			wire.MustDecode(&meta, l.Meta())
-			if l.ID() != 0 && l.Doubtful() {
+			if l.ID() == 0 {
+				continue // It is the node's own.
+			}
+			if l.Doubtful() {
 				return false
 			}
+			var meta wire.ReplicaMeta
+			wire.MustDecode(&meta, l.Meta())
 			byShard[meta.Shard] = append(byShard[meta.Shard], l)
 		}
 	}

@@ -1107,7 +1107,9 @@ type RejoinAnswer struct {
 	// The replica knows that it has lost something.
 	Damaged bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Its node answers in its place, having yet to hear of it.
-	Absent        bool `protobuf:"varint,11,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,11,opt,name=absent,proto3" json:"absent,omitempty"`
+	// Where a damaged replica's log ended, if it is sure of that and of its vote.
+	FormerEnd     *LogEnd `protobuf:"bytes,50,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1219,13 @@ func (x *RejoinAnswer) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *RejoinAnswer) GetFormerEnd() *LogEnd {
+	if x != nil {
+		return x.FormerEnd
+	}
+	return nil
 }
 
 type SnapshotChunk struct {
@@ -1558,7 +1567,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xec\x02\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xa4\x03\n" +
 	"\fRejoinAnswer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
@@ -1572,7 +1581,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aremoved\x18\t \x03(\x04R\aremoved\x12\x18\n" +
 	"\adamaged\x18\n" +
 	" \x01(\bR\adamaged\x12\x16\n" +
-	"\x06absent\x18\v \x01(\bR\x06absent\"\xbf\x01\n" +
+	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
+	"\n" +
+	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"\xbf\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1650,11 +1661,12 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	11, // 15: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
 	4,  // 16: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
 	5,  // 17: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 18: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -117,6 +117,20 @@ func TestTwoDamagedNodesMendEachOther(t *testing.T) {
 	l.recovers(c)
 }
 
+// The third node's logs reach as far as those that the other two can no longer use, so no operator is needed.
+func TestTwoNodesThatLoseTheirDataAreRebuiltFromTheThird(t *testing.T) {
+	l := newLab(t, 3, largeNote, smallLog...)
+	l.write(300)
+	l.awaitStatus(healthy)
+	for _, node := range []int{a, b} {
+		l.Terminate(node)
+		must(t, os.RemoveAll(filepath.Join(l.Nodes()[node].Dir, "data")))
+	}
+	l.restart(a, b)
+	l.awaitStatus(reportsDamage("n1"))
+	l.recovers(c)
+}
+
 // With both copies of its MANIFEST cut, the engine goes back to between two tables of a snapshot.
 func TestHalfASnapshotDoesNotPassForWhole(t *testing.T) {
 	l := newLab(t, 3, largeNote, "--snapshot-table-size", "8KiB")

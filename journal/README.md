@@ -20,7 +20,7 @@ machines, and each file says how far to trust its own.
 - [larger-than-memory](larger-than-memory.md): reads off the lane, keeping to `--memory`, and rebuilding a large replica.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.
-- [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in.
+- [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in, and how its earlier selves are kept out.
 - [access](access.md): revocation lists that pass between nodes, what a key may see, and an audit log on each node.
 - [founding](founding.md): a cluster is bootstrapped once, and its nodes find each other when all have moved.
 - [readiness](readiness.md): `/readyz` reads from a shard.

@@ -8,6 +8,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 
 | What was wrong | Why our tests missed it | The fix | What holds it |
 |---|---|---|---|
+| A hung node whose disk had been restored elsewhere woke and voted. 34 of 40 writes were lost. | In the models, the simulation and `chaos`, a node was one process at a time: a restore always began with a kill. | [Crash vectors](restart-rule.md#crash-vectors-and-a-marker) fence earlier incarnations. | `TestAHungNodeIsFencedByItsCopy`; `clone-and-wake` in `chaos`; planted `twin-not-fenced` |
+| An old disk, an absent node and a re-imaged one revived a former catalog. | We had argued the case and then assumed it away, so the schedules kept out of it: no disk was lost until the last blank one had joined. | No voter is excused but by an operator. | `TestAnOldDiskAnAbsenteeAndABlankNodeReviveNoFormerCatalog`; planted `lost-store-excused` |
+| Two nodes that started once without their volumes killed their shards for good. | Tests emptied one disk at a time, and never brought it back before the repair had ended. | A blank store waits while a shard needs the old one, and the old one can return. | `TestVolumesThatWereNotMountedCostNothing` |
+| A majority on intact disks served nothing after two pauses, after a death during a planned restart, or after a restart that followed `give-up`. | We knew, and had called it a price. Every fault run ended by healing all nodes, so none asked whether two were enough. | A marker replaces pledges, and `give-up` is stored. | `TestAMajorityOnIntactDisksServes`, `TestWhereNobodyCanVouchTheOperatorDecides` |
 | A cluster that grew from one node was bootstrapped again when that node lost its disk. The good nodes then refused to start, and advised emptying them. | Every test cluster named all its first nodes in `--peers`, and the simulation had no bootstrap at all. We had written the case down as "not covered", for three founders, and not seen that with one it is a single lost disk. | A blank founder listens for members, a mistaken cluster gives way, and `--join-only` with `ledgerline init` closes the rest ([founding](founding.md)). | Grown clusters in the simulation and in chaos; planted `founder-does-not-listen` and `second-cluster-stays`; `test/process/bootstrap_test.go` |
 | If all nodes came back at new addresses, catalog replicas that were not on founders never found each other. | No test moved more than the founders, whose addresses are on every command line. | Nodes pass addresses on while the catalog does not answer. | `TestEveryNodeComesBackAtANewAddress` |
 | Nothing compared a shard's replicas, so one with a wrong state served until a client noticed, and `status` saw nothing. | Audits read each shard at its leader, and the simulation compared logs but not states. | [Consistency checks](consistency-checks.md), in the background and at the end of every fault run. | `TestALeaderThatDiffersIsRebuilt`; planted `snapshot-drops-results`, `check-ends-early` and `odd-leader-stays` |

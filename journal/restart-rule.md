@@ -1,7 +1,7 @@
 # The restart rule
 
 **The problem.** Raft assumes that a disk remembers. A node that comes back with an old copy of its disk has forgotten
-votes and entries, and cannot tell: the copy is perfectly valid. With the gate taken out, `model/restart.pml` loses an
+votes and entries, and cannot tell: the copy is perfectly valid. With the rule taken out, `model/restart.pml` loses an
 acknowledged write in under twenty steps.
 
 **The options.**
@@ -12,7 +12,7 @@ acknowledged write in under twenty steps.
   The price is one new rule: a leader may still count on entries that the follower lost, and the library never lowers that
   count. Heartbeats therefore name the entry, and a follower that lacks it forces a new term.
 
-The rule itself is in `docs/design.md`, section 2, and in `internal/replica/gate.go`. It was modelled before it was finished.
+The rule has had three versions. The present one is in `internal/rejoin`, and is told of [last](#crash-vectors-and-a-marker). The first two called it the *gate*.
 
 **What modelling found in the first version.** Each was first seen while writing the model down.
 
@@ -54,13 +54,13 @@ added a sign by which a witness might notice a cut. That was the wrong lesson: s
 | Witnesses | No | serves | often serves |
 | No fall-back | Yes | waits for an operator | waits for C |
 | Make B a learner while it is away | Only with joint consensus | serves | waits for C, and if C is lost, needs a forced change of group |
-| **Pledges** (chosen) | Yes | serves | waits for C, or for `give-up` |
+| **Pledges** (chosen then; last at b829bca) | Yes | serves | waits for C, or for `give-up` |
 | Pledges that expire | If clocks keep their rate | serves only if the restart is shorter than the term | serves after the term, if B is back within it |
 | Pledges that a refused connection releases | Not behind a firewall that rejects | serves | serves |
 
 No rule gets all three without a clock or a failure detector that cannot be fooled. If A and B may go on without telling C, then C, cut off,
 cannot tell an old disk of A from a sound one. We gave up the last column, because it costs time and never an answer. It needs two
-of three nodes away at once, and the second to stay away. The rule is in `internal/replica/pledge.go`.
+of three nodes away at once, and the second to stay away.
 
 **What it changed.** One of our own fault tests restarted A and killed C some 50 ms later, before A had asked. Witnesses served that, and
 pledges wait. So a node now answers its health checks only once it has had its answers (or after 3 s), and the test stands unchanged.
@@ -75,3 +75,51 @@ The check that a witness may have been removed (`mayHaveLapsed`) is not needed i
 
 **A wrong guess.** The first run with three terms reported a lost write. The model was wrong: it counted an old entry as committed
 from its own term on, when it was committed only in a later one.
+
+## Crash vectors, and a marker
+
+**The problem.** An attack from outside broke the second version in both directions.
+
+- *It was unsafe.* Nothing fenced an earlier run: a hung node whose disk had been restored elsewhere woke and voted, and 34 of 40 writes were lost. And the catalog's
+  replicas excused a voter whose name answered with a blank disk, so an old disk, an absent node and a re-imaged one revived a former catalog.
+- *It was unavailable.* In six ordinary stories a connected majority on intact disks served nothing. One had no restart at all: two pauses in turn, and a pledge in the way.
+
+Both holes were exceptions, added to avoid an operator. So we first asked which cases can be told apart at all.
+
+| With one node silent, A restarts and meets B | Can B's or A's state show that A's disk is current? |
+|---|---|
+| A stopped cleanly and told both | No. If B's word is enough when C is away, C's is when B is. So A may have run with C since, and been set back. |
+| A had pledged to ignore C | Yes, but only by refusing to work with C while B is away, which is the story of the two pauses. |
+| C's name answers with a blank disk | No. C may have left the group long ago, after helping to hand it on. |
+| A's disk has a "clean stop" seal, or its old inode numbers | No. A snapshot of the volume has those too. |
+| A's *machine* remembers how far the log was synced | **Yes.** No backup restores memory. |
+
+**The options.**
+
+| | Two pauses | A process restarts while C is away | A machine reboots while C is away | Exceptions |
+|---|---|---|---|---|
+| Pledges (b829bca) | waits | only if it pledged in time, and to the survivor | the same | pledges, generations, three fates of a store |
+| Ask all, and nothing else | serves | waits | waits | none |
+| Name one witness at a clean stop | serves | if clean, and the witness survives | the same | one |
+| **Ask all, unless a marker in memory vouches** (chosen) | serves | **serves** | waits; serves with five replicas, or after `give-up` | none in the protocol |
+
+Only the first and the last were built. The marker is no exception to the protocol: a process that it vouches for has forgotten nothing, which is what Raft assumes.
+It costs one store to a mapped page for each sync. All six stories now serve.
+
+**What we gave up.** Pledges let a machine reboot long after a partner had died, and the excuse let a cluster come back unaided from a power cut that also destroyed a disk.
+Both now need `give-up`, which `status` spells out. The first cannot be had together with the two pauses, and the second is the revived catalog, seen from inside.
+A marker could be deposited in the catalog at a planned stop, which would cover planned reboots in a large cluster. That is not built.
+
+**Fencing.** Numbering runs is not enough: two twins can each be the last to register with a different peer. So incarnations are totally ordered, like ballots, and a replica
+that is outbid while it recovers bids again. With five replicas the leader need not be among those that answer, and could still count an acknowledgement that the asker has forgotten.
+Crash vectors solve both: replicas heed each other only while theirs are equal. A message carries a hash of the vector, and no bytes at all until some machine has rebooted.
+
+**Giving up** used to live in memory, so the next restart undid it, and it could not revive a shard that had lost two disks. Now it is an incarnation that nothing supersedes.
+It is stored and spread like any other, and Raft is shown the group without that voter.
+
+**A wrong guess.** We thought that leaving one voter out needs no further care, since the new majorities meet the old. The simulation refuted that three times in its first 909 schedules.
+A replica's idea of the group may be stale, and with a voter left out it can be a majority of that by itself. A very old disk even learned of two give-ups that had each been safe, and led alone.
+Now the survivors recover whenever a majority becomes smaller, and nobody goes without a given-up voter's answer unless its catalog is as new as the give-up.
+
+**Unmounted volumes.** A blank disk used to replace the old store at once and for good. Making that revocable was not enough: the cluster also *fills* the blank stores, and two of them can
+vanish together when the volumes are mounted. So a blank store waits while any shard needs the old one. That adds 3.5 s to every replacement, the time that the old store must be silent.

@@ -14,8 +14,8 @@ import (
 )
 
 // In these scenes one node's disk goes back to a copy. It then meets only a
-// witness, which was cut off while that node could reach the third.
-const witness, forgetful, third = 0, 1, 2
+// bystander, which was cut off while that node could reach the third.
+const bystander, forgetful, third = 0, 1, 2
 
 // longEnough is many times what a cluster needs to answer, if it is going to.
 const longEnough = 5 * time.Second
@@ -23,14 +23,14 @@ const longEnough = 5 * time.Second
 // awaitBrokenLinks allows for links to be given up.
 func awaitBrokenLinks() { time.Sleep(8 * time.Second) }
 
-// The last that the witness heard of a node is just what its copied disk holds.
+// The last that the bystander heard of a node is just what its copied disk holds.
 // It cannot know that the node has gone on since, and has committed with the third.
 func TestAPeerThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
 	for name, restarts := range map[string]bool{"in the same run": false, "in a later run": true} {
 		t.Run(name, func(t *testing.T) {
 			onThreeNodes(t, func(s *stage) {
 				s.lab.Cluster.Freeze(forgetful)
-				lift := s.cutOffWitness()
+				lift := s.cutOffBystander()
 				time.Sleep(50 * time.Millisecond) // A system call that is under way outlasts the signal.
 				restore := s.copyDisk()
 				s.lab.Cluster.Thaw(forgetful)
@@ -62,7 +62,7 @@ func TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone(t *testing.T) {
 		s.lab.Revive(forgetful)
 		s.putMany(s.mustSettle)
 
-		lift := s.cutOffWitness()
+		lift := s.cutOffBystander()
 		s.lab.Cluster.Thaw(third)
 		written := s.putMany(s.mustSettle)
 
@@ -85,13 +85,13 @@ func TestAHungNodeIsFencedByItsCopy(t *testing.T) {
 			_, err := s.lab.Leader(t.Context(), api.CatalogShard)
 			return err
 		})
-		s.lab.Cluster.Freeze(witness)
+		s.lab.Cluster.Freeze(bystander)
 		written := s.putMany(s.mustSettle)
 
 		twin.Freeze()
 		s.lab.Cluster.Freeze(third)
-		s.lab.Network.Reset(witness)
-		s.lab.Revive(forgetful, witness)
+		s.lab.Network.Reset(bystander)
+		s.lab.Revive(forgetful, bystander)
 		s.Timeout = longEnough
 		for _, key := range written[:2] {
 			if read := s.Get(s.lab.Accounts, key); read.Answered() {
@@ -114,11 +114,11 @@ func onThreeNodes(t *testing.T, scene func(*stage)) {
 	}
 }
 
-// cutOffWitness also loses what was sent during the cut.
-func (s *stage) cutOffWitness() (lift func()) {
-	undo := s.lab.Network.Apply(func(from, to int) (bool, time.Duration) { return from == witness || to == witness, 0 })
+// cutOffBystander also loses what was sent during the cut.
+func (s *stage) cutOffBystander() (lift func()) {
+	undo := s.lab.Network.Apply(func(from, to int) (bool, time.Duration) { return from == bystander || to == bystander, 0 })
 	return func() {
-		s.lab.Network.Reset(witness)
+		s.lab.Network.Reset(bystander)
 		undo()
 	}
 }

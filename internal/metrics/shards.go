@@ -30,7 +30,7 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 	s.gauge("cluster_shards", "Shards in the whole cluster, by this node's copy of the catalog.", float64(len(view.Shards())), nil)
 	s.gauge("shards_led", "Shards that this node leads.", float64(len(led)), nil)
 	s.gauge("shards_weak", "Led shards with too few healthy replicas.", weak, nil)
-	s.gauge("replicas_waiting", "Replicas that wait at the restart gate.", waiting, nil)
+	s.gauge("replicas_waiting", "Replicas that wait to rejoin after a restart.", waiting, nil)
 	s.consistency(led)
 	if led[api.CatalogShard] != nil {
 		s.catalog(view)

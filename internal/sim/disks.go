@@ -2,7 +2,10 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // The faults that lose a disk's contents. An act has at most one, and it
@@ -135,4 +138,50 @@ func (w *world) loseMachine() {
 	if w.chance(30) {
 		w.inject(w.upTo(2*time.Second), w.crashMany)
 	}
+}
+
+// reviveFormerGroup moves everything off two of three machines, while one of them is down and knows nothing of it. Then the
+// other is re-imaged, and the suspect is set back to when those three were all there was. Only one disk in use is lost.
+func (w *world) reviveFormerGroup() {
+	if len(w.machines) != 3 || w.view.MostReplicas() != 3 {
+		w.oldDisk()
+		return
+	}
+	m, others := w.suspect, w.othersThan(w.suspect)
+	old, absent, reimaged := m.copyDisk(), others[0], others[1]
+	absent.crash(w.chance(50))
+	absent.held++
+	wake := sync.OnceFunc(func() {
+		absent.held--
+		absent.boot()
+	})
+	w.undos = append(w.undos, wake)
+	w.addMachine()
+	w.addMachine()
+	newcomers := w.machines[3:]
+
+	const handOn = 20 * time.Second
+	w.faultsUntil = max(w.faultsUntil, w.now+handOn+longest)
+	w.inject(handOn/2, func() {
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: reimaged.String()}}, nil)
+	})
+	w.inject(handOn, func() {
+		if w.holds(absent) || w.holds(reimaged) {
+			return
+		}
+		for _, n := range newcomers {
+			n.freeze(longest)
+		}
+		reimaged.keepDown(w.upTo(time.Second), true)
+		w.note("%s is re-imaged", reimaged)
+		reimaged.replaceDisk()
+		m.setBack(old)
+		wake()
+	})
+}
+
+func (w *world) holds(m *machine) bool {
+	return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
+		return slices.ContainsFunc(s.Members, func(member *api.Member) bool { return member.Node == m.disk.node })
+	})
 }

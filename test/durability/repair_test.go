@@ -170,6 +170,32 @@ func TestAnOldDiskAndAnAbsenteeReviveNoFormerGroup(t *testing.T) {
 	l.recovers(d)
 }
 
+// The same, but C has been re-imaged and cannot join, so its blank disk looks like the only loss.
+func TestAnOldDiskAnAbsenteeAndABlankNodeReviveNoFormerCatalog(t *testing.T) {
+	const d, e = c + 1, c + 2
+	l := newLab(t, 3, 100, "--away-after", "5s")
+	restore := copyRunning(l)
+	l.Kill(b)
+	for range 2 {
+		_, err := l.Add()
+		must(t, err)
+	}
+	l.awaitStatus(holds("n2", 0, 0))
+	_, err := l.client.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: "n3"}})
+	must(t, err)
+	l.awaitStatus(holds("n3", 0, 0))
+	l.write(100)
+
+	l.kill(a, c, d, e)
+	restore()
+	l.wipe(c)
+	l.restart(a, b, c)
+	l.probe(3 * longEnough)
+
+	l.restart(d, e)
+	l.recovers(d)
+}
+
 // Nothing answers any more at the addresses that the copy knows.
 func TestAnOldDiskFindsItsClusterByThePeersThatItIsGiven(t *testing.T) {
 	l := newLab(t, 3, 100, "--away-after", "5s")

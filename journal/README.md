@@ -48,4 +48,5 @@ machines, and each file says how far to trust its own.
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.
 - [checker](checker.md): checking a history from outside.
 - [simulation](simulation.md): the real code, from a seed.
+- [random-tables](random-tables.md): schemas and values drawn from the seed, beside the shop.
 - [benchmark-generator](benchmark-generator.md): a generator that checks every answer.

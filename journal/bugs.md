@@ -32,6 +32,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A different write under a used request id was acknowledged and not made. The catalog did the same with changes. | Every workload drew a new id for each write, and the checker took all that shared an id for one write. | A fingerprint beside each result ([late tries](late-tries.md)). | `TestADifferentWriteUnderAUsedIDIsRefused`; the simulation and chaos reuse ids; `reused-id-acknowledged` |
 | A try that was held up for longer than results are kept took effect again. | No fault lasted ten minutes, and the retention could not be shortened. | Tombstones, and timestamped ids ([late tries](late-tries.md)). | `TestNoTryTakesEffectAfterARetryWasAnswered`; schedules with a short retention; `retry-leaves-no-tombstone`, `late-retry-not-refused`, `dropped-tombstone-forgotten` |
 | Replicas skipped what they did not know of a command, and nodes never compared versions. | Every test ran one program. | They stop, and the cluster has a data format ([data formats](data-formats.md)). | `TestTheFormatRisesWithTheLastNodeAndShutsOlderProgramsOut`; schedules that upgrade and roll back; `unknown-field-skipped`, `format-rises-early` |
+| A build passed over older records that it could not index, and became ready (P6). Pages lacked rows, a unique value got two owners, `verify` saw no drift, and the export no longer imported. | Every workload was one shop with short, plain values, and the checker could not even record a list. Two scripted tests met the case and asserted the wrong answer, because they were written from the code and not from the promise. | [The build fails and lists them](unindexable-records.md), and `verify` reports them. | `TestAnUnindexableRecordKeepsItsIndexFromBecomingReady`, `TestCommands`; planted `unindexable-*`, caught on [random tables](random-tables.md) |
+| A unique index on `profile.email` enforced nothing. A filter on such a name matched nothing, and an update of it left the nested value as it was. | No test had a dot in a field's name, or a map in a checked record. | [Paths](paths.md) in indexes and filters. The update is refused. | `TestAPathFindsAValueHoweverItIsNested`, `TestHTTP`; planted `path-*` |
+| `sort` on a unique index exempted every record that lacked the field. A `where` of null on an indexed field made an index that was always empty. Both were found by reading, after the above. | We tested definitions that are malformed, and none that is well formed and means nothing. | Both are `invalid`. | `TestBadDefinitionsAreNamed` |
+| A record with over 300 KB of bytes could be written by gRPC and exported, and then not imported: its base64 counted against the limit. Found by reading. | The round trips through JSON used small documents, and the tests of the limit used text. | The limit applies to the decoded record. | `TestTheLargestBytesSurviveJSON`, `TestCommands` |
 
 ## Found by the simulation
 

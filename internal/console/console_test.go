@@ -114,6 +114,16 @@ func TestShowsTheClusterAndRunsAQuery(t *testing.T) {
 		">n3 · leads 1 of its 2 shards", "<td>98765432109876543210987</td>", "&lt;img src=x&gt;", "&lt;b&gt;n2")
 }
 
+func TestListsWhatMadeABuildFail(t *testing.T) {
+	status, key := cluster(9), func(id int64) record.Doc { return record.Doc(nil).With("id", record.Int(id)) }
+	for i := range status.Indexes {
+		status.Indexes[i].State, status.Indexes[i].Failure = "failed", "change or delete them"
+	}
+	status.Indexes[0].Unindexable = []describe.Unindexable{{Key: key(1), Reason: "a list cannot be part of a key"}}
+	status.Indexes[1].Duplicates = []describe.Duplicate{{Match: record.Doc(nil).With("status", record.Int(7)), Keys: []record.Doc{key(2), key(3)}}}
+	expect(t, render(t, answering(t, status), nil), "id = 1: a list cannot be part of a key", "status = 7: id = 2; id = 3")
+}
+
 func TestDrawsNineHundredNodesAsSquares(t *testing.T) {
 	page := render(t, answering(t, cluster(900)), nil)
 	expect(t, page, "899 of 900 up", `class="dense"`)

@@ -2,6 +2,7 @@
 package cli_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"os"
 	"os/exec"
@@ -49,7 +50,7 @@ func (s shell) run(line, want string, succeeds bool) string {
 
 func TestCommands(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{})
-	for name, story := range map[string]func(shell){"records": records, "indexes": indexes, "unique": unique, "transfer": transfer} {
+	for name, story := range map[string]func(shell){"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable, "transfer": transfer} {
 		t.Run(name, func(t *testing.T) { story(newShell(t, cluster)) })
 	}
 	s := newShell(t, cluster)
@@ -108,6 +109,32 @@ func unique(s shell) {
 	s.ok(create, `is ready`)
 	s.fails("put accounts id=3 email=a@example.com", `duplicate`)
 	s.ok("query accounts by_email email=a@example.com", `1 +a@example.com`)
+}
+
+// unindexable ends with a copy of its table, under the same schema.
+func unindexable(s shell) {
+	const index = " by_title --partition project --sort meta.title --shards 1"
+	largest := base64.StdEncoding.EncodeToString(make([]byte, 390<<10))
+	input := `{"id":1,"project":"p","meta":{"title":"short"},"file":{"$bytes":"` + largest + `"}}
+{"id":2,"project":"p","meta":{"title":"` + strings.Repeat("x", 5000) + `"}}
+{"id":3,"project":"p","meta":{"title":{"en":"hello"}}}`
+	if err := os.WriteFile(filepath.Join(s.dir, "in.jsonl"), []byte(input), 0o600); err != nil {
+		s.Fatal(err)
+	}
+	s.ok("table create pages --shards 1", ``)
+	s.ok("import pages in.jsonl", `Imported 3 records`)
+	const listed = `\{"id":2\} [^\n]*too large.*\{"id":3\} [^\n]*a map`
+	s.fails("index create pages"+index, listed+`.*failed`)
+	s.ok("index show pages by_title", `cannot be indexed.*`+listed)
+	s.ok("delete pages id=2", ``)
+	s.ok(`update pages id=3 --set meta={"title":"hello"}`, ``)
+	s.ok("index create pages"+index, `is ready`)
+	s.ok("query pages by_title project=p --json", `"meta":\{"title":"hello"\}.*"meta":\{"title":"short"\}`)
+
+	s.ok("export pages out.jsonl", ``)
+	s.ok("table create copy --shards 1", ``)
+	s.ok("index create copy"+index, `is ready`)
+	s.ok("import copy out.jsonl", `Imported 2 records`)
 }
 
 func transfer(s shell) {

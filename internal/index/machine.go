@@ -139,6 +139,7 @@ func (m *machine) Apply(data []byte) any {
 		m.define(c.Define.CloneVT())
 	case c.Spread != nil:
 		m.widen(c.Spread)
+	case len(data) == 0: // It only orders an inspection after the commands before it.
 	case !c.Validated && !c.Lost && !c.Retired:
 		panic(fmt.Errorf("a command of index shard %d is %w", m.id, wire.ErrUnknown))
 	default:

@@ -1539,6 +1539,7 @@ type NodeStatus struct {
 	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
 	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders       uint32                 `protobuf:"varint,4,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Disk          *Disk                  `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
 	Traffic       *Traffic               `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	Damage        *Damage                `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1601,6 +1602,13 @@ func (x *NodeStatus) GetLeaders() uint32 {
 		return x.Leaders
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetDisk() *Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetTraffic() *Traffic {
@@ -2174,13 +2182,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\xdc\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\x85\x02\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x18\n" +
-	"\aleaders\x18\x04 \x01(\rR\aleaders\x120\n" +
+	"\aleaders\x18\x04 \x01(\rR\aleaders\x12'\n" +
+	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x120\n" +
 	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\":\n" +
 	"\x06Damage\x12\x14\n" +
@@ -2273,11 +2282,12 @@ var file_api_admin_proto_goTypes = []any{
 	(*Index)(nil),                // 30: ledgerline.v1.Index
 	(*Spread)(nil),               // 31: ledgerline.v1.Spread
 	(*Node)(nil),                 // 32: ledgerline.v1.Node
-	(*Shard)(nil),                // 33: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 34: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 36: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 37: ledgerline.v1.CheckReplicasReply
+	(*Disk)(nil),                 // 33: ledgerline.v1.Disk
+	(*Shard)(nil),                // 34: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 35: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 36: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 37: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 38: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -2300,36 +2310,37 @@ var file_api_admin_proto_depIdxs = []int32{
 	24, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	9,  // 18: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
 	32, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	22, // 20: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	21, // 21: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	23, // 22: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	23, // 23: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	33, // 24: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	34, // 25: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	26, // 26: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 27: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 28: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	6,  // 29: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	10, // 30: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	35, // 31: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	18, // 32: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	25, // 33: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	13, // 34: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	15, // 35: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	36, // 36: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	8,  // 37: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	9,  // 38: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	11, // 39: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	37, // 40: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	19, // 41: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	27, // 42: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	14, // 43: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	16, // 44: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	36, // [36:45] is the sub-list for method output_type
-	27, // [27:36] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	33, // 20: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	22, // 21: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	21, // 22: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	23, // 23: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	23, // 24: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	34, // 25: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	35, // 26: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	26, // 27: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 28: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 29: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	6,  // 30: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	10, // 31: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	36, // 32: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	18, // 33: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	25, // 34: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	13, // 35: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	15, // 36: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	37, // 37: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	8,  // 38: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	9,  // 39: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	11, // 40: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	38, // 41: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	19, // 42: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	27, // 43: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	14, // 44: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	16, // 45: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	37, // [37:46] is the sub-list for method output_type
+	28, // [28:37] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }

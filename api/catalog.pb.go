@@ -134,6 +134,57 @@ func (Node_State) EnumDescriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{3, 0}
 }
 
+type Disk_State int32
+
+const (
+	Disk_OK Disk_State = 0
+	// Less than the reserve is free. Writes that add data are refused.
+	Disk_FULL Disk_State = 1
+	// Next to nothing is free. Deletes are refused too, but not drops.
+	Disk_EXHAUSTED Disk_State = 2
+)
+
+// Enum value maps for Disk_State.
+var (
+	Disk_State_name = map[int32]string{
+		0: "OK",
+		1: "FULL",
+		2: "EXHAUSTED",
+	}
+	Disk_State_value = map[string]int32{
+		"OK":        0,
+		"FULL":      1,
+		"EXHAUSTED": 2,
+	}
+)
+
+func (x Disk_State) Enum() *Disk_State {
+	p := new(Disk_State)
+	*p = x
+	return p
+}
+
+func (x Disk_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Disk_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_catalog_proto_enumTypes[2].Descriptor()
+}
+
+func (Disk_State) Type() protoreflect.EnumType {
+	return &file_api_catalog_proto_enumTypes[2]
+}
+
+func (x Disk_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Disk_State.Descriptor instead.
+func (Disk_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_catalog_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type Index_State int32
 
 const (
@@ -180,11 +231,11 @@ func (x Index_State) String() string {
 }
 
 func (Index_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_catalog_proto_enumTypes[2].Descriptor()
+	return file_api_catalog_proto_enumTypes[3].Descriptor()
 }
 
 func (Index_State) Type() protoreflect.EnumType {
-	return &file_api_catalog_proto_enumTypes[2]
+	return &file_api_catalog_proto_enumTypes[3]
 }
 
 func (x Index_State) Number() protoreflect.EnumNumber {
@@ -193,7 +244,7 @@ func (x Index_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Index_State.Descriptor instead.
 func (Index_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Shard_Kind int32
@@ -229,11 +280,11 @@ func (x Shard_Kind) String() string {
 }
 
 func (Shard_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_catalog_proto_enumTypes[3].Descriptor()
+	return file_api_catalog_proto_enumTypes[4].Descriptor()
 }
 
 func (Shard_Kind) Type() protoreflect.EnumType {
-	return &file_api_catalog_proto_enumTypes[3]
+	return &file_api_catalog_proto_enumTypes[4]
 }
 
 func (x Shard_Kind) Number() protoreflect.EnumNumber {
@@ -242,7 +293,7 @@ func (x Shard_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shard_Kind.Descriptor instead.
 func (Shard_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_catalog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Delta brings a copy of the catalog from one version to a later one. It holds
@@ -655,6 +706,75 @@ func (x *Node) GetVersion() uint64 {
 	return 0
 }
 
+// Disk is the volume that holds a node's data directory.
+type Disk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         Disk_State             `protobuf:"varint,1,opt,name=state,proto3,enum=ledgerline.v1.Disk_State" json:"state,omitempty"`
+	FreeBytes     uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	ReserveBytes  uint64                 `protobuf:"varint,4,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disk) Reset() {
+	*x = Disk{}
+	mi := &file_api_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disk) ProtoMessage() {}
+
+func (x *Disk) ProtoReflect() protoreflect.Message {
+	mi := &file_api_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disk.ProtoReflect.Descriptor instead.
+func (*Disk) Descriptor() ([]byte, []int) {
+	return file_api_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Disk) GetState() Disk_State {
+	if x != nil {
+		return x.State
+	}
+	return Disk_OK
+}
+
+func (x *Disk) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetReserveBytes() uint64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
 // Range gives a shard the hashes from `start` up to the next range's start.
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -666,7 +786,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_api_catalog_proto_msgTypes[4]
+	mi := &file_api_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +798,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[4]
+	mi := &file_api_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +811,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{4}
+	return file_api_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Range) GetShard() uint32 {
@@ -726,7 +846,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_api_catalog_proto_msgTypes[5]
+	mi := &file_api_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +858,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[5]
+	mi := &file_api_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +871,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{5}
+	return file_api_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Table) GetId() uint32 {
@@ -832,7 +952,7 @@ type IndexDefinition struct {
 
 func (x *IndexDefinition) Reset() {
 	*x = IndexDefinition{}
-	mi := &file_api_catalog_proto_msgTypes[6]
+	mi := &file_api_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +964,7 @@ func (x *IndexDefinition) String() string {
 func (*IndexDefinition) ProtoMessage() {}
 
 func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[6]
+	mi := &file_api_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +977,7 @@ func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDefinition.ProtoReflect.Descriptor instead.
 func (*IndexDefinition) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{6}
+	return file_api_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexDefinition) GetPartition() []string {
@@ -949,7 +1069,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_catalog_proto_msgTypes[7]
+	mi := &file_api_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1081,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[7]
+	mi := &file_api_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1094,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{7}
+	return file_api_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Index) GetBuild() uint32 {
@@ -1073,7 +1193,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_api_catalog_proto_msgTypes[8]
+	mi := &file_api_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1205,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[8]
+	mi := &file_api_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1218,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{8}
+	return file_api_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Spread) GetValue() []byte {
@@ -1127,7 +1247,7 @@ type Duplicate struct {
 
 func (x *Duplicate) Reset() {
 	*x = Duplicate{}
-	mi := &file_api_catalog_proto_msgTypes[9]
+	mi := &file_api_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1259,7 @@ func (x *Duplicate) String() string {
 func (*Duplicate) ProtoMessage() {}
 
 func (x *Duplicate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[9]
+	mi := &file_api_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1272,7 @@ func (x *Duplicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duplicate.ProtoReflect.Descriptor instead.
 func (*Duplicate) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{9}
+	return file_api_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Duplicate) GetMatch() []byte {
@@ -1182,7 +1302,7 @@ type Unindexable struct {
 
 func (x *Unindexable) Reset() {
 	*x = Unindexable{}
-	mi := &file_api_catalog_proto_msgTypes[10]
+	mi := &file_api_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1314,7 @@ func (x *Unindexable) String() string {
 func (*Unindexable) ProtoMessage() {}
 
 func (x *Unindexable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[10]
+	mi := &file_api_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1327,7 @@ func (x *Unindexable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unindexable.ProtoReflect.Descriptor instead.
 func (*Unindexable) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{10}
+	return file_api_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unindexable) GetKey() []byte {
@@ -1252,7 +1372,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_catalog_proto_msgTypes[11]
+	mi := &file_api_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1384,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[11]
+	mi := &file_api_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1397,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{11}
+	return file_api_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shard) GetId() uint32 {
@@ -1374,7 +1494,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_api_catalog_proto_msgTypes[12]
+	mi := &file_api_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1506,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_api_catalog_proto_msgTypes[12]
+	mi := &file_api_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1519,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_api_catalog_proto_rawDescGZIP(), []int{12}
+	return file_api_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1490,7 +1610,18 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\b\n" +
 	"\x04AWAY\x10\x02\x12\f\n" +
-	"\bREPLACED\x10\x03\"3\n" +
+	"\bREPLACED\x10\x03\"\xc4\x01\n" +
+	"\x04Disk\x12/\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rreserve_bytes\x18\x04 \x01(\x04R\freserveBytes\"(\n" +
+	"\x05State\x12\x06\n" +
+	"\x02OK\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\r\n" +
+	"\tEXHAUSTED\x10\x02\"3\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\"\xed\x01\n" +
@@ -1585,51 +1716,54 @@ func file_api_catalog_proto_rawDescGZIP() []byte {
 	return file_api_catalog_proto_rawDescData
 }
 
-var file_api_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_catalog_proto_goTypes = []any{
 	(Grant_Right)(0),        // 0: ledgerline.v1.Grant.Right
 	(Node_State)(0),         // 1: ledgerline.v1.Node.State
-	(Index_State)(0),        // 2: ledgerline.v1.Index.State
-	(Shard_Kind)(0),         // 3: ledgerline.v1.Shard.Kind
-	(*Delta)(nil),           // 4: ledgerline.v1.Delta
-	(*APIKey)(nil),          // 5: ledgerline.v1.APIKey
-	(*Grant)(nil),           // 6: ledgerline.v1.Grant
-	(*Node)(nil),            // 7: ledgerline.v1.Node
-	(*Range)(nil),           // 8: ledgerline.v1.Range
-	(*Table)(nil),           // 9: ledgerline.v1.Table
-	(*IndexDefinition)(nil), // 10: ledgerline.v1.IndexDefinition
-	(*Index)(nil),           // 11: ledgerline.v1.Index
-	(*Spread)(nil),          // 12: ledgerline.v1.Spread
-	(*Duplicate)(nil),       // 13: ledgerline.v1.Duplicate
-	(*Unindexable)(nil),     // 14: ledgerline.v1.Unindexable
-	(*Shard)(nil),           // 15: ledgerline.v1.Shard
-	(*Member)(nil),          // 16: ledgerline.v1.Member
+	(Disk_State)(0),         // 2: ledgerline.v1.Disk.State
+	(Index_State)(0),        // 3: ledgerline.v1.Index.State
+	(Shard_Kind)(0),         // 4: ledgerline.v1.Shard.Kind
+	(*Delta)(nil),           // 5: ledgerline.v1.Delta
+	(*APIKey)(nil),          // 6: ledgerline.v1.APIKey
+	(*Grant)(nil),           // 7: ledgerline.v1.Grant
+	(*Node)(nil),            // 8: ledgerline.v1.Node
+	(*Disk)(nil),            // 9: ledgerline.v1.Disk
+	(*Range)(nil),           // 10: ledgerline.v1.Range
+	(*Table)(nil),           // 11: ledgerline.v1.Table
+	(*IndexDefinition)(nil), // 12: ledgerline.v1.IndexDefinition
+	(*Index)(nil),           // 13: ledgerline.v1.Index
+	(*Spread)(nil),          // 14: ledgerline.v1.Spread
+	(*Duplicate)(nil),       // 15: ledgerline.v1.Duplicate
+	(*Unindexable)(nil),     // 16: ledgerline.v1.Unindexable
+	(*Shard)(nil),           // 17: ledgerline.v1.Shard
+	(*Member)(nil),          // 18: ledgerline.v1.Member
 }
 var file_api_catalog_proto_depIdxs = []int32{
-	7,  // 0: ledgerline.v1.Delta.nodes:type_name -> ledgerline.v1.Node
-	9,  // 1: ledgerline.v1.Delta.tables:type_name -> ledgerline.v1.Table
-	15, // 2: ledgerline.v1.Delta.shards:type_name -> ledgerline.v1.Shard
-	5,  // 3: ledgerline.v1.Delta.api_keys:type_name -> ledgerline.v1.APIKey
-	6,  // 4: ledgerline.v1.APIKey.grants:type_name -> ledgerline.v1.Grant
+	8,  // 0: ledgerline.v1.Delta.nodes:type_name -> ledgerline.v1.Node
+	11, // 1: ledgerline.v1.Delta.tables:type_name -> ledgerline.v1.Table
+	17, // 2: ledgerline.v1.Delta.shards:type_name -> ledgerline.v1.Shard
+	6,  // 3: ledgerline.v1.Delta.api_keys:type_name -> ledgerline.v1.APIKey
+	7,  // 4: ledgerline.v1.APIKey.grants:type_name -> ledgerline.v1.Grant
 	0,  // 5: ledgerline.v1.Grant.right:type_name -> ledgerline.v1.Grant.Right
 	1,  // 6: ledgerline.v1.Node.state:type_name -> ledgerline.v1.Node.State
-	8,  // 7: ledgerline.v1.Table.ranges:type_name -> ledgerline.v1.Range
-	11, // 8: ledgerline.v1.Table.indexes:type_name -> ledgerline.v1.Index
-	10, // 9: ledgerline.v1.Index.definition:type_name -> ledgerline.v1.IndexDefinition
-	8,  // 10: ledgerline.v1.Index.ranges:type_name -> ledgerline.v1.Range
-	2,  // 11: ledgerline.v1.Index.state:type_name -> ledgerline.v1.Index.State
-	12, // 12: ledgerline.v1.Index.frozen:type_name -> ledgerline.v1.Spread
-	13, // 13: ledgerline.v1.Index.duplicates:type_name -> ledgerline.v1.Duplicate
-	14, // 14: ledgerline.v1.Index.unindexable:type_name -> ledgerline.v1.Unindexable
-	3,  // 15: ledgerline.v1.Shard.kind:type_name -> ledgerline.v1.Shard.Kind
-	16, // 16: ledgerline.v1.Shard.members:type_name -> ledgerline.v1.Member
-	16, // 17: ledgerline.v1.Shard.founders:type_name -> ledgerline.v1.Member
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 7: ledgerline.v1.Disk.state:type_name -> ledgerline.v1.Disk.State
+	10, // 8: ledgerline.v1.Table.ranges:type_name -> ledgerline.v1.Range
+	13, // 9: ledgerline.v1.Table.indexes:type_name -> ledgerline.v1.Index
+	12, // 10: ledgerline.v1.Index.definition:type_name -> ledgerline.v1.IndexDefinition
+	10, // 11: ledgerline.v1.Index.ranges:type_name -> ledgerline.v1.Range
+	3,  // 12: ledgerline.v1.Index.state:type_name -> ledgerline.v1.Index.State
+	14, // 13: ledgerline.v1.Index.frozen:type_name -> ledgerline.v1.Spread
+	15, // 14: ledgerline.v1.Index.duplicates:type_name -> ledgerline.v1.Duplicate
+	16, // 15: ledgerline.v1.Index.unindexable:type_name -> ledgerline.v1.Unindexable
+	4,  // 16: ledgerline.v1.Shard.kind:type_name -> ledgerline.v1.Shard.Kind
+	18, // 17: ledgerline.v1.Shard.members:type_name -> ledgerline.v1.Member
+	18, // 18: ledgerline.v1.Shard.founders:type_name -> ledgerline.v1.Member
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_catalog_proto_init() }
@@ -1642,8 +1776,8 @@ func file_api_catalog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_catalog_proto_rawDesc), len(file_api_catalog_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   13,
+			NumEnums:      5,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -376,6 +376,10 @@ components:
         leaders: *integer
         damage_found: *integer
         damaged_replicas: *integer
+        disk:
+          type: object
+          required: [state, free_bytes, size_bytes]
+          properties: {state: {enum: [ok, full, exhausted]}, free_bytes: *integer, size_bytes: *integer}
         traffic: {$ref: "#/components/schemas/Traffic"}
     Traffic:
       type: object

@@ -41,6 +41,13 @@ groups:
           summary: "Index {{ $labels.table }}/{{ $labels.index }} fell off the change log, and refuses queries until it is rebuilt."
           runbook: Growing lag
 
+      - alert: LedgerlineDiskFull
+        expr: max_over_time(ledgerline_disk_full[2m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is out of disk space, so writes to its shards are refused."
+          runbook: A full disk
+
       - alert: LedgerlineDiskFilling
         expr: >-
           ledgerline_disk_free_bytes / ledgerline_disk_size_bytes < 0.1
@@ -48,7 +55,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left, and stops when it is full."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left, and refuses writes when it is full."
           runbook: A full disk
 
       - alert: LedgerlineReplicasDisagree

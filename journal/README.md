@@ -18,6 +18,7 @@ machines, and each file says how far to trust its own.
 - [raft-log](raft-log.md): one log of our own for all of a node's replicas.
 - [storage-layout](storage-layout.md): a key space for each replica, and no second write-ahead log.
 - [larger-than-memory](larger-than-memory.md): reads off the lane, keeping to `--memory`, and rebuilding a large replica.
+- [full-disks](full-disks.md): refuse writes while there is still room to delete, and give a drop's space back.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.
 - [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in, and how its earlier selves are kept out.

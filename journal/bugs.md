@@ -15,6 +15,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A cluster that grew from one node was bootstrapped again when that node lost its disk. The good nodes then refused to start, and advised emptying them. | Every test cluster named all its first nodes in `--peers`, and the simulation had no bootstrap at all. We had written the case down as "not covered", for three founders, and not seen that with one it is a single lost disk. | A blank founder listens for members, a mistaken cluster gives way, and `--join-only` with `ledgerline init` closes the rest ([founding](founding.md)). | Grown clusters in the simulation and in chaos; planted `founder-does-not-listen` and `second-cluster-stays`; `test/process/bootstrap_test.go` |
 | If all nodes came back at new addresses, catalog replicas that were not on founders never found each other. | No test moved more than the founders, whose addresses are on every command line. | Nodes pass addresses on while the catalog does not answer. | `TestEveryNodeComesBackAtANewAddress` |
 | Nothing compared a shard's replicas, so one with a wrong state served until a client noticed, and `status` saw nothing. | Audits read each shard at its leader, and the simulation compared logs but not states. | [Consistency checks](consistency-checks.md), in the background and at the end of every fault run. | `TestALeaderThatDiffersIsRebuilt`; planted `snapshot-drops-results`, `check-ends-early` and `odd-leader-stays` |
+| Disks that filled together stopped every node, at each start again, so nothing could be read or dropped. | We filled one disk at a time, by a limit on file sizes, and the tests wanted that node to stop. | Writes are refused at a reserve, and a ballast lets a node start ([full-disks](full-disks.md)). | `test/process/diskfull_linux_test.go`, on small volumes; the simulation draws full disks |
 | `/readyz` said 200 on a node that could serve nothing. | Tests waited for 200, and asked for 503 only of a blank node. | It takes a successful read of some shard ([readiness](readiness.md)). | `TestANodeIsReadyJustWhileSomeShardAnswersThroughIt` |
 | Making a certificate for a new machine overwrote the one that all nodes shared. A node restarted with it, passed `status --check`, and no client could verify it. | Every test ran `certs` once, for one address, and none followed the guide's "Add a machine". | A certificate for each node, never overwritten, and checked against the advertised host at each load ([access](access.md)). | `TestNoCommandDestroysACertificateOrAKey`, `TestANodeRefusesAnotherNodesCertificate` |
 | A replaced or stolen certificate kept every right for two years. | We tested the features that we had, and had no revocation. | Lists that the CA signs, passed between nodes. | `TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown`, `TestNodesTakeUpARenewedCertificateAndDropTheOld` |

@@ -40,6 +40,8 @@ type Config struct {
 	Save func(*api.Delta)
 	// Answered, if set, is told after each heartbeat whether the catalog answered it.
 	Answered func(bool)
+	// Disk, if set, says how much space the node has.
+	Disk func() *api.Disk
 	// Traffic, if set, says how busy the node is.
 	Traffic func() *api.Traffic
 	// Damage, if set, says what the node has found wrong with its disk.
@@ -143,6 +145,9 @@ func (a *agent) beat() {
 	}
 	if a.Damage != nil {
 		beat.Damage = a.Damage()
+	}
+	if a.Disk != nil {
+		beat.Disk = a.Disk()
 	}
 	if a.Traffic != nil {
 		beat.Traffic = a.Traffic()

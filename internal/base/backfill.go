@@ -71,7 +71,7 @@ func (l *leader) startScans() {
 		}
 		switch s := l.scanners[b.Build]; {
 		case s.busy:
-		case b.Paused:
+		case b.Paused, !l.roomToBackfill(b):
 			s.rows = 0
 		default:
 			s.busy, s.rows = true, min(max(chunkGrowth*s.rows, sliceRows), l.options.ChunkRows)

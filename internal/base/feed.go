@@ -32,6 +32,8 @@ type feed struct {
 	checkpoint uint64
 	backlog    time.Duration
 	heardAt    time.Duration // when it told of that
+	fullDisk   *wire.FullDisk
+	fullUntil  time.Duration
 	lease
 }
 
@@ -67,6 +69,7 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 func (l *leader) hear(b *build, from uint32, fetch *wire.Fetch) {
 	f := l.feedOf(b, from)
 	l.hearSpreads(b, fetch.Spreads)
+	l.hearOfDisks(f, fetch.FullDisk)
 	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
 	if b.State == api.Index_READY {
 		f.backlog, f.heardAt = time.Duration(fetch.BacklogMs)*time.Millisecond, l.term.Now()

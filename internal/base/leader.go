@@ -30,6 +30,10 @@ type leader struct {
 	feeds  map[uint32]*feed             // by index shard
 	widths map[uint32]map[string]uint32 // by build and value, as first buckets have announced them
 
+	// fullDisk is this shard's, as of the last tick. No feed has told of one that holds after indexDisksFullUntil.
+	fullDisk            *wire.FullDisk
+	indexDisksFullUntil time.Duration
+
 	scanners           map[uint32]*scanner // by build
 	defining, trimming bool
 	droppingTombstones bool
@@ -44,7 +48,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		machine: m, term: term, electedAt: term.Now(), records: recent.New(m.options.CacheBytes),
 		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
 		widths: map[uint32]map[string]uint32{}, scanners: map[uint32]*scanner{},
-		agedAt: term.Now(),
+		agedAt: term.Now(), fullDisk: term.FullDisk(),
 	}
 	l.scheduleTrim()
 	l.followCatalog()
@@ -88,6 +92,7 @@ func (l *leader) Serve(req *shard.Request) {
 
 func (l *leader) Tick() {
 	now := l.term.Now()
+	l.fullDisk = l.term.FullDisk()
 	l.followCatalog()
 	l.startScans()
 	l.trimLog(now)

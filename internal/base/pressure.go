@@ -19,9 +19,12 @@ const (
 )
 
 // pressure returns how long a write should wait for the index shards that it is bound for, or refuses it.
-func (l *leader) pressure(effects []*wire.Effect) (time.Duration, *api.Error) {
+func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
+	if err := l.noRoom(c); err != nil {
+		return 0, err
+	}
 	var backlog time.Duration
-	for _, e := range effects {
+	for _, e := range c.Effects {
 		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTrust {
 			backlog = max(backlog, f.backlog)
 		}

@@ -107,7 +107,7 @@ func (l *leader) begin(w *write) bool {
 		l.term.Confirm(func() { w.req.Fail(refusal) })
 		return false
 	}
-	wait, overloaded := l.pressure(w.commit.Effects)
+	wait, overloaded := l.pressure(w.commit)
 	if refusal == nil && overloaded != nil {
 		w.req.Fail(overloaded)
 		return false

@@ -96,7 +96,10 @@ func (l *leader) newMember(e *edit, node uint32) *api.Member {
 func (l *leader) plan() *placement.Plan {
 	var nodes []placement.Node
 	for _, n := range l.ahead.Nodes() {
-		nodes = append(nodes, placement.Node{ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id), Emptying: n.State != api.Node_ACTIVE, Gone: !current(n)})
+		nodes = append(nodes, placement.Node{
+			ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id), Emptying: n.State != api.Node_ACTIVE, Gone: !current(n),
+			Full: l.roll.heard[n.Id].Disk.GetState() != api.Disk_OK,
+		})
 	}
 	var shards []placement.Shard
 	for _, s := range l.ahead.Shards() {

@@ -23,7 +23,7 @@ func problems(view *topology.View, status *api.StatusReply) []string {
 	if !status.CatalogUp {
 		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
 	}
-	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), nodeProblems(status), damageProblems(status), indexProblems(status))
+	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), diskProblems(status), nodeProblems(status), damageProblems(status), indexProblems(status))
 }
 
 // notes gives advice that needs no haste.
@@ -113,6 +113,17 @@ func consistencyProblems(view *topology.View, status *api.StatusReply) (all []st
 	all = note(all, "The replicas of %s differ, and no majority agrees, so none is rebuilt and answers may be wrong. "+
 		"Keep every disk, and see \"Replicas that differ\" in the operating guide.", "shard", undecided)
 	return note(all, "Found to differ from the majority, and being rebuilt and checked again: %s. Suspect the hardware.", "replica", differing)
+}
+
+func diskProblems(status *api.StatusReply) []string {
+	var full []string
+	for _, n := range status.Nodes {
+		if n.Disk.GetState() != api.Disk_OK {
+			full = append(full, n.Node.Name)
+		}
+	}
+	return note(nil, "Out of disk space: %s. Shards with a replica there refuse writes that add data, until there is room. "+
+		"Delete records, drop a table or an index, enlarge the disk, or add nodes.", "node", full)
 }
 
 func nodeProblems(status *api.StatusReply) (all []string) {

@@ -27,6 +27,7 @@ type Heard struct {
 	// By shard id.
 	Reports []*wire.Report
 	Traffic *api.Traffic
+	Disk    *api.Disk
 	Damage  *api.Damage
 	// MemoryBytes is 0 if the node does not say how large it is.
 	MemoryBytes, Lanes int
@@ -149,7 +150,7 @@ func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
 	c.at, c.sequence, c.held = r.env.Now(), beat.Sequence, beat.Version
 	c.saved = beat.SavedVersion
 
-	h := Heard{Replicas: int(beat.Replicas), Traffic: beat.Traffic, Damage: beat.Damage, MemoryBytes: int(beat.MemoryBytes), Lanes: int(beat.Lanes)}
+	h := Heard{Replicas: int(beat.Replicas), Traffic: beat.Traffic, Damage: beat.Damage, Disk: beat.Disk, MemoryBytes: int(beat.MemoryBytes), Lanes: int(beat.Lanes)}
 	if !beat.Whole {
 		h.Reports = r.heard[beat.Node].Reports
 	}

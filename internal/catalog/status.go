@@ -37,7 +37,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 		replicas := max(held[n.Id], c[n.Id].Replicas)
 		status.Nodes = append(status.Nodes, &api.NodeStatus{
 			Node: n, Up: c.up(n.Id), Replicas: uint32(replicas), Leaders: leaders[n.Id], Traffic: c[n.Id].Traffic,
-			Damage: c[n.Id].Damage,
+			Damage: c[n.Id].Damage, Disk: c[n.Id].Disk,
 		})
 	}
 	for _, t := range view.Tables() {

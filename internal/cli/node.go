@@ -93,6 +93,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.IntSliceVar(&cpus, "cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2; give nodes that share a machine different ones")
 	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for every two cores)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
+	f.Var((*byteSize)(&cfg.DiskReserveBytes), "disk-reserve", "the free disk space below which writes are refused (default: half of --memory, up to 1GiB or a quarter of the disk)")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
 	f.Var((*byteSize)(&cfg.ChangeLogBytes), "change-log-limit", "the most change log that a base shard keeps; an index that is further behind is rebuilt (default 256MB)")
 	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m)")

@@ -45,7 +45,7 @@ func statusCommand() *cobra.Command {
 
 func (p printer) status(status describe.Status, allShards bool) {
 	up, names := 0, map[uint32]string{}
-	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS", "FORMAT"}}
+	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS", "FORMAT", "DISK FREE"}}
 	for _, n := range status.Nodes {
 		state := "down"
 		if n.Up {
@@ -55,8 +55,12 @@ func (p printer) status(status describe.Status, allShards bool) {
 		if n.State != "active" {
 			state += ", " + n.State
 		}
+		free := "-"
+		if n.Disk != nil {
+			free = humanize.IBytes(n.Disk.FreeBytes)
+		}
 		names[n.ID] = n.Name
-		nodes = append(nodes, []any{n.Name, state, cmp.Or(n.Zone, "-"), n.GRPC, n.HTTP, n.Replicas, n.Leaders, n.Format})
+		nodes = append(nodes, []any{n.Name, state, cmp.Or(n.Zone, "-"), n.GRPC, n.HTTP, n.Replicas, n.Leaders, n.Format, free})
 	}
 	led := 0
 	var listed []describe.Shard

@@ -33,10 +33,25 @@ type Node struct {
 	Format   uint32  `json:"data_format"`
 	Replicas uint32  `json:"replicas"`
 	Leaders  uint32  `json:"leaders"`
+	Disk     *Disk   `json:"disk,omitzero"`
 	Traffic  Traffic `json:"traffic"`
 	// DamageFound counts its finds of damage to its disk since it started.
 	DamageFound     uint64 `json:"damage_found,omitzero"`
 	DamagedReplicas uint32 `json:"damaged_replicas,omitzero"`
+}
+
+// Disk is the space that a node has.
+type Disk struct {
+	State     string `json:"state"`
+	FreeBytes uint64 `json:"free_bytes"`
+	SizeBytes uint64 `json:"size_bytes"`
+}
+
+func newDisk(d *api.Disk) *Disk {
+	if d.GetSizeBytes() == 0 {
+		return nil
+	}
+	return &Disk{State: strings.ToLower(d.State.String()), FreeBytes: d.FreeBytes, SizeBytes: d.SizeBytes}
 }
 
 // Shard names nodes by their ids.
@@ -78,6 +93,7 @@ func newNode(status *api.NodeStatus) Node {
 		ID: n.GetId(), Name: n.GetName(), GRPC: n.GetAddress(), HTTP: n.GetHttpAddress(), Zone: n.GetZone(),
 		State: strings.ToLower(n.GetState().String()), Up: status.Up, Replicas: status.Replicas, Leaders: status.Leaders,
 		Format: n.GetNewestFormat(), Traffic: newTraffic(status), DamageFound: status.Damage.GetFound(), DamagedReplicas: status.Damage.GetReplicas(),
+		Disk: newDisk(status.Disk),
 	}
 }
 

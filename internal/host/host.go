@@ -65,6 +65,8 @@ type Config struct {
 	Engine     kv.Engine
 	// Damage lists what was found, and repaired, in opening all but the Raft log.
 	Damage []error
+	// Disk, unless nil, returns the last measurement of free space. It must be cheap.
+	Disk func() *api.Disk
 	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.
 	Cold    func() bool
 	Open    shard.Opener
@@ -118,6 +120,9 @@ func New(cfg Config) *Host {
 	cfg.Seed = cmp.Or(cfg.Seed, rand.Uint64())
 	if cfg.Clock == nil {
 		cfg.Clock = realClock{time.Now()}
+	}
+	if cfg.Disk == nil {
+		cfg.Disk = func() *api.Disk { return nil }
 	}
 	if cfg.Cold == nil {
 		cfg.Cold = func() bool { return false }
@@ -247,6 +252,9 @@ func (h *Host) Damage() *api.Damage {
 	}
 	return &api.Damage{Found: found, Replicas: replicas}
 }
+
+// Disk returns how much space the node has, or nil.
+func (h *Host) Disk() *api.Disk { return h.cfg.Disk() }
 
 // View returns the node's copy of the catalog.
 func (h *Host) View() *topology.View { return h.view.Load() }

@@ -110,6 +110,7 @@ func (k *keeper) tickMonitor() {
 		k.monitor.NoteBacklog(k.Now())
 	}
 	k.monitor.SetBrisk(brisk)
+	k.monitor.SetDisk(k.host.cfg.Disk().GetState())
 	k.monitor.Tick(k.Now())
 	if brisk {
 		k.After(liveness.BriskInterval, func() { k.monitor.Tick(k.Now()) })

@@ -53,7 +53,7 @@ func (p *port) View() *topology.View { return p.view }
 
 func (p *port) Peer(node uint32) liveness.Peer {
 	if node == p.host.cfg.Node {
-		return liveness.Peer{Watched: true}
+		return liveness.Peer{Watched: true, Disk: p.host.cfg.Disk().GetState()}
 	}
 	return p.peers[node]
 }

@@ -157,6 +157,7 @@ func (x *indexer) call(s *source, fetch *wire.Fetch, returned func()) {
 	fetch.Build, fetch.Checkpoint, fetch.Received, fetch.InStep = x.index.Build, x.state.Checkpoints[s.position], s.received, s.inStep
 	fetch.WantsLease, fetch.BacklogMs, fetch.Spreads = x.wantsLease(s), uint32(x.backlog.Milliseconds()), x.state.Spreads
 	fetch.Term = x.term.Number()
+	fetch.FullDisk = x.term.FullDisk()
 	x.fetches++
 	sent, number := &stamp{sent: x.now()}, x.fetches
 	x.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {

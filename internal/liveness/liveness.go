@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -31,6 +32,8 @@ type Peer struct {
 	Stopping bool
 	// Behind means that it says it has a backlog of work.
 	Behind bool
+	// Disk is what it last said of its free space.
+	Disk api.Disk_State
 	// Since is when it last came up, or got through such a backlog.
 	Since time.Duration
 }
@@ -54,6 +57,7 @@ type Monitor struct {
 	stopping bool
 	disk     disk
 
+	space            api.Disk_State
 	behindUntil      time.Duration
 	brisk, saidBrisk bool
 	// Between two beats of a peer that was beating briskly.
@@ -136,6 +140,10 @@ func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
 		p.Stopping = beat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
+	if p.Disk != beat.Disk {
+		p.Disk = beat.Disk
+		m.events.Changed(node, p.Peer)
+	}
 	if p.Behind != beat.Behind {
 		p.Behind, p.Since = beat.Behind, now
 		m.events.Changed(node, p.Peer)
@@ -155,6 +163,9 @@ func (m *Monitor) Disconnected(node uint32, now time.Duration) {
 
 // NoteBacklog has the peers told, for a while, that this node is behind with its work.
 func (m *Monitor) NoteBacklog(now time.Duration) { m.behindUntil = now + 5*Interval }
+
+// SetDisk says what to tell the peers of this node's free space.
+func (m *Monitor) SetDisk(state api.Disk_State) { m.space = state }
 
 // Stop tells the peers to hand this node no leadership.
 func (m *Monitor) Stop(now time.Duration) {
@@ -182,7 +193,7 @@ func (m *Monitor) beatAll(now time.Duration) {
 func (m *Monitor) beat(p *watched, now time.Duration) {
 	m.events.Send(p.node, &wire.Beat{
 		Run: m.run, Stopping: m.stopping, Brisk: m.saidBrisk, Behind: now < m.behindUntil,
-		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard,
+		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, Disk: m.space,
 	})
 }
 

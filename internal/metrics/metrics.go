@@ -10,11 +10,11 @@ package metrics
 import (
 	"net/http"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/audit"
 	"github.com/ledgerline/ledgerline/internal/certs"
 	"github.com/ledgerline/ledgerline/internal/host"
@@ -32,6 +32,7 @@ type Sources struct {
 	Requests *Requests
 	Host     interface {
 		Stats() host.Stats
+		Disk() *api.Disk
 		View() *topology.View
 		Reports() (reports []*wire.Report, replicas int)
 	}
@@ -40,8 +41,6 @@ type Sources struct {
 		Backlog() int64
 	}
 	Engine interface{ Stats() pebblekv.Stats }
-	// Dir is the node's folder.
-	Dir string
 	// Either of these may be nil.
 	Certs *certs.Credentials
 	Audit *audit.Log
@@ -113,8 +112,12 @@ func (s scrape) storage(from Sources) {
 	s.counter("engine_cache_hits", "Blocks found in the cache.", engine.CacheHits)
 	s.counter("engine_cache_misses", "Blocks read from the disk.", engine.CacheMisses)
 	s.counter("engine_write_stalls", "Times that writes waited for a flush or a compaction.", engine.WriteStalls)
-	if disk, err := vfs.Default.GetDiskUsage(from.Dir); err == nil {
-		s.gauge("disk_free_bytes", "Free space on the node's disk. A full disk stops the node.", float64(disk.AvailBytes), nil)
-		s.gauge("disk_size_bytes", "The size of the node's disk.", float64(disk.TotalBytes), nil)
+	disk, full := from.Host.Disk(), 0.0
+	if disk.GetState() != api.Disk_OK {
+		full = 1
 	}
+	s.gauge("disk_full", "1 while writes are refused for lack of space on this node.", full, nil)
+	s.gauge("disk_free_bytes", "Free space on the node's disk.", float64(disk.GetFreeBytes()), nil)
+	s.gauge("disk_reserve_bytes", "The free space below which writes are refused.", float64(disk.GetReserveBytes()), nil)
+	s.gauge("disk_size_bytes", "The size of the node's disk.", float64(disk.GetSizeBytes()), nil)
 }

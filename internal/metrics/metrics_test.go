@@ -54,6 +54,8 @@ func (fakeHost) Reports() ([]*wire.Report, int) {
 	}, 7
 }
 
+func (fakeHost) Disk() *api.Disk { return &api.Disk{State: api.Disk_FULL} }
+
 type fakeLogs struct{}
 
 func (fakeLogs) Stats() raftlog.Stats { return raftlog.Stats{} }
@@ -91,7 +93,7 @@ func someCredentials(t *testing.T) *certs.Credentials {
 
 func scraped(t *testing.T) string {
 	w := httptest.NewRecorder()
-	sources := Sources{Requests: someRequests(), Host: fakeHost{}, Logs: fakeLogs{}, Engine: fakeEngine{}, Dir: t.TempDir()}
+	sources := Sources{Requests: someRequests(), Host: fakeHost{}, Logs: fakeLogs{}, Engine: fakeEngine{}}
 	sources.Certs, sources.Audit = someCredentials(t), audit.New(t.TempDir(), "n1", nil)
 	Handler(sources).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	return w.Body.String()
@@ -102,7 +104,7 @@ func TestScrape(t *testing.T) {
 	for _, line := range []string{
 		`request_duration_seconds_count{op="query"} 1`,
 		`request_errors_total{code="duplicate",op="write"} 1`,
-		`request_failures_total 1`,
+		`request_failures_total 1`, `disk_full 1`,
 		`shards_led 6`, `shards_weak 1`, `replicas_waiting 1`,
 		`table_rows{table="orders"} 200`,
 		`index_lag_seconds{index="open",table="orders"} 0.25`,

@@ -49,6 +49,8 @@ type Config struct {
 	ShedAfter      time.Duration
 	CheckInterval  time.Duration
 	IndexRateLimit int
+	// DiskReserveBytes is the free space below which writes are refused.
+	DiskReserveBytes int64
 	// SnapshotTableBytes is the size of the tables in which a snapshot is stored.
 	SnapshotTableBytes int64
 	// HotRate is how many changes a second make an index shard spread the value that causes them.

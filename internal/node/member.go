@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,13 +40,15 @@ func (n *node) live(ctx context.Context) (err error) {
 		return err
 	}
 	retain := cmp.Or(n.LogRetainBytes, budget.Log(n.MemoryBytes))
-	logs, err := raftlog.Open(raftlog.Config{FS: n.FS, Dir: n.folder.LogDir(), RetainBytes: retain, MustExist: !n.folder.Blank()})
+	logs, err := raftlog.Open(raftlog.Config{
+		FS: n.space.FS(), Dir: n.folder.LogDir(), RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.folder.Blank(),
+	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
-		FS: n.FS, Dir: n.folder.DataDir(), DamagedDir: n.folder.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
+		FS: n.space.FS(), Disk: n.space, Dir: n.folder.DataDir(), DamagedDir: n.folder.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
 		MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
@@ -91,14 +94,14 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	var h *host.Host
 	h = host.New(host.Config{
 		Address: self.Node.Address, Marker: n.marker, Superseded: func(by string) { end(superseded{self, by, n.dialer}) },
-		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold,
+		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.space.Disk,
 		Damage: slices.Concat(n.folder.Damage, engine.Damage()),
 		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Checks: replica.CheckOptions{Interval: n.CheckInterval},
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
-				Answered: n.catalogAnswers.Store, TooOld: end,
+				Answered: n.catalogAnswers.Store, TooOld: end, Disk: n.space.Disk,
 				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes, Damage: h.Damage,
 			})
 		},
@@ -110,7 +113,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	defer c.Close()
 	n.transport.Attach(h)
 	pages := http.NewServeMux()
-	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Dir: n.Dir, Certs: n.certs, Audit: n.audit}))
+	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Certs: n.certs, Audit: n.audit}))
 	pages.Handle("GET /", console.Handler())
 	n.server.Attach(server.Backend{Damage: h.Damage, Host: h, Client: c, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)
@@ -124,6 +127,10 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	})
 	g.Go(func() error {
 		disk.Watch(ctx, engine.DiskWait)
+		return nil
+	})
+	g.Go(func() error {
+		n.space.Run(ctx, engine.CompactionRoom)
 		return nil
 	})
 	g.Go(func() error {
@@ -198,7 +205,12 @@ func (n *node) countReplicas(whole *api.Delta) {
 
 func (n *node) saveView(whole *api.Delta) {
 	n.countReplicas(whole)
-	if err := n.folder.SaveView(whole); err != nil {
+	err := n.folder.SaveView(whole)
+	if errors.Is(err, syscall.ENOSPC) {
+		n.space.DropBallast()
+		err = n.folder.SaveView(whole)
+	}
+	if err != nil {
 		n.Fatal(fmt.Errorf("save the copy of the catalog: %w", err))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/audit"
 	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/diskspace"
 	"github.com/ledgerline/ledgerline/internal/folder"
 	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/server"
@@ -38,6 +39,7 @@ type node struct {
 	Config
 	folder    *folder.Folder
 	marker    *marker.Marker
+	space     *diskspace.Monitor
 	dialer    *transport.Dialer
 	transport *transport.Transport
 	server    *server.Server
@@ -71,6 +73,8 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func runStore(ctx context.Context, cfg Config) error {
+	// This comes first, to make room on a disk that has none.
+	space := diskspace.Open(diskspace.Config{FS: cfg.FS, Dir: cfg.Dir, ReserveBytes: cfg.DiskReserveBytes, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log})
 	f, err := folder.Open(cfg.Dir, cfg.Name)
 	if err != nil {
 		return err
@@ -78,7 +82,7 @@ func runStore(ctx context.Context, cfg Config) error {
 	defer f.Close()
 	mark, release := openMarker(cfg, f)
 	defer release()
-	err = (&node{Config: cfg, folder: f, marker: mark}).run(ctx)
+	err = (&node{Config: cfg, folder: f, marker: mark, space: space}).run(ctx)
 	if errors.Is(err, errReplaced) {
 		aside, err := f.Retire()
 		if err != nil {

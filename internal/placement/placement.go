@@ -38,6 +38,8 @@ type Node struct {
 	Up   bool
 	// Emptying nodes are to give up all that they hold.
 	Emptying bool
+	// Full nodes are short of disk. No replica is copied to one, and new shards avoid them.
+	Full bool
 	// Gone nodes are emptying, and can never hold a replica again.
 	Gone bool
 }
@@ -234,12 +236,18 @@ func (p *Plan) Place(first uint32, count, replicas int) []Shard {
 // on from, or is a further one if from is nil. It returns nil if there is none.
 func (p *Plan) target(s *shard, from *node) *node {
 	var best *node
-	var lowest [3]int
+	var lowest [4]int
 	for _, n := range p.open {
-		cost := [3]int{s.crowding(n, from), int(s.group.replicas[n.index]), n.replicas}
+		cost := [4]int{s.crowding(n, from), 0, int(s.group.replicas[n.index]), n.replicas}
+		if n.Full {
+			if !s.unborn || from != nil {
+				continue // Only a new shard has to go somewhere.
+			}
+			cost[1] = 1
+		}
 		if s.group.replicas[n.index] < s.group.fairShare {
 			// Otherwise the heaviest nodes would always come last, and together.
-			cost[2] = 0
+			cost[3] = 0
 		}
 		order := slices.Compare(cost[:], lowest[:])
 		if best != nil && order > 0 || slices.Contains(s.staying, n) || slices.Contains(s.leaving, n) {

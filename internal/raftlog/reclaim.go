@@ -8,7 +8,19 @@ import (
 	"sort"
 )
 
-const maxStretch = 4
+const (
+	maxStretch = 4
+	// shortSegments is how many a log keeps while it is told to be short.
+	shortSegments = 2
+)
+
+// retain is RetainBytes, unless the disk cannot afford that.
+func (s *Store) retain() int64 {
+	if s.shorten != nil && s.shorten() {
+		return min(s.retainBytes, shortSegments*int64(s.segmentBytes))
+	}
+	return s.retainBytes
+}
 
 // Excess reports whether the log has outgrown RetainBytes, and if so the last
 // segment that should go. It asks for half at once, since each round costs the
@@ -17,13 +29,14 @@ func (s *Store) Excess() (segment uint64, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var newer int64
+	retain := s.retain()
 	for i := len(s.mu.segments) - 1; i > 0; i-- {
 		newer += int64(s.mu.segments[i].previousEnd)
-		if segment == 0 && newer > s.retainBytes/2 {
+		if segment == 0 && newer > retain/2 {
 			segment = uint64(s.mu.segments[i-1].number)
 		}
 	}
-	if newer < s.retainBytes {
+	if newer < retain {
 		return 0, false
 	}
 	return segment, true
@@ -33,7 +46,7 @@ func (s *Store) Excess() (segment uint64, ok bool) {
 func (s *Store) Overfull() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return int64(len(s.mu.segments))*int64(s.segmentBytes) >= maxStretch*s.retainBytes
+	return int64(len(s.mu.segments))*int64(s.segmentBytes) >= maxStretch*s.retain()
 }
 
 // WouldForget reports whether an entry lies in the segments up to one that Excess named.
@@ -122,9 +135,9 @@ func (s *Store) drop(dropped []*segment) error {
 // recycle keeps as many dropped segments as will be written before the next
 // round, and deletes the rest.
 func (s *Store) recycle(numbers []uint32) error {
-	wanted := int(s.retainBytes/2)/s.segmentBytes + 2
+	wanted := int(s.retain()/2)/s.segmentBytes + 2
 	s.mu.Lock()
-	kept := min(len(numbers), wanted-len(s.mu.spares))
+	kept := min(len(numbers), max(wanted-len(s.mu.spares), 0))
 	if kept > 0 && numbers[0] <= s.mu.damagedThrough {
 		kept = 0 // The disk may be bad where those files lie.
 	}

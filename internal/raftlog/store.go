@@ -35,6 +35,8 @@ type Config struct {
 	RetainBytes int64
 	// MustExist makes a folder without a log count as damage, and not as a new log.
 	MustExist bool
+	// Shorten, unless nil, says when the disk is so short of space that only a few segments should be kept.
+	Shorten func() bool
 }
 
 // Stats counts what a Store has done since it was opened.
@@ -49,6 +51,7 @@ type Store struct {
 	folder       folder
 	segmentBytes int
 	retainBytes  int64
+	shorten      func() bool
 	damage       []error // what Open found
 
 	wake     bell.Bell
@@ -93,6 +96,7 @@ func Open(cfg Config) (*Store, error) {
 		folder:      folder{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
 		retainBytes: cmp.Or(cfg.RetainBytes, defaultRetainBytes),
 		wake:        bell.New(),
+		shorten:     cfg.Shorten,
 	}
 	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
 	s.mu.needs = map[*Log]uint32{}

@@ -202,6 +202,8 @@ func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
 		return
 	case in.writing:
 		return
+	case !r.set.roomForSnapshot():
+		return // The sender repeats the chunk, and in the end gives up.
 	}
 	in.writing, in.heardAt = true, r.set.Lane.Now()
 	r.set.Lane.Offload(func() {

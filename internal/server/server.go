@@ -60,6 +60,7 @@ type Host interface {
 	Reports() (reports []*wire.Report, replicas int)
 	GiveUp(*wire.Lost)
 	Started() bool
+	Disk() *api.Disk
 }
 
 // Backend is the part of a node that exists only once it has a cluster.

@@ -97,6 +97,8 @@ type Term interface {
 	// ConfirmSoon is Confirm for those who can wait until the next tick, and so
 	// share a round with more callers.
 	ConfirmSoon(done func())
+	// FullDisk returns the fullest of the disks that this shard writes to, or nil if all have room.
+	FullDisk() *wire.FullDisk
 	// Background runs job when the lane can spare the time. Until job calls
 	// finish, it counts against the lane's bound on such work.
 	Background(job func(finish func()))

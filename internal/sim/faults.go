@@ -20,6 +20,7 @@ func (w *world) planFaults(within time.Duration) {
 		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
 		w.cutPair, w.healRaggedly, w.handOverLate, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
 		w.changeReplicas,
+		w.fillDisks,
 	}
 	kinds := make([]func(), between(w.schedule, 1, 8))
 	for i := range kinds {

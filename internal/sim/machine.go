@@ -46,9 +46,11 @@ type machine struct {
 	// dark says that the machine is off, so that nothing refuses connections.
 	dark bool
 	// held counts the faults that keep it down.
-	held      int
-	slowDisk  int
-	wallError time.Duration
+	held     int
+	slowDisk int
+	// shortOfSpace counts the faults that fill its disk. Two exhaust it.
+	shortOfSpace int
+	wallError    time.Duration
 }
 
 // disk is all that a node keeps in its folder.
@@ -180,8 +182,9 @@ func (m *machine) start(run uint64) {
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
-			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Save: func(view *api.Delta) { d.view = view }})
+			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Disk: m.space, Save: func(view *api.Delta) { d.view = view }})
 		},
+		Disk:               m.space,
 		Cold:               func() bool { return run%4 == 0 },
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,

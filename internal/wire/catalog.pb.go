@@ -446,6 +446,7 @@ type Heartbeat struct {
 	MemoryBytes   uint64       `protobuf:"varint,40,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Lanes         uint32       `protobuf:"varint,41,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	Traffic       *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Disk          *api.Disk    `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
 	Damage        *api.Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -568,6 +569,13 @@ func (x *Heartbeat) GetLanes() uint32 {
 func (x *Heartbeat) GetTraffic() *api.Traffic {
 	if x != nil {
 		return x.Traffic
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetDisk() *api.Disk {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -921,7 +929,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xcc\x03\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xf5\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
@@ -936,7 +944,8 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\fmemory_bytes\x18( \x01(\x04R\vmemoryBytes\x12\x14\n" +
 	"\x05lanes\x18) \x01(\rR\x05lanes\x120\n" +
 	"\atraffic\x18\n" +
-	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
+	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12'\n" +
+	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\"\xa4\x01\n" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
@@ -999,7 +1008,8 @@ var file_internal_wire_catalog_proto_goTypes = []any{
 	(*api.Node)(nil),             // 17: ledgerline.v1.Node
 	(*Report)(nil),               // 18: ledgerline.wire.Report
 	(*api.Traffic)(nil),          // 19: ledgerline.v1.Traffic
-	(*api.Damage)(nil),           // 20: ledgerline.v1.Damage
+	(*api.Disk)(nil),             // 20: ledgerline.v1.Disk
+	(*api.Damage)(nil),           // 21: ledgerline.v1.Damage
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
@@ -1018,16 +1028,17 @@ var file_internal_wire_catalog_proto_depIdxs = []int32{
 	18, // 13: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
 	17, // 14: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
 	19, // 15: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
-	20, // 16: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
-	13, // 17: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	6,  // 18: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	7,  // 19: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	6,  // 20: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 16: ledgerline.wire.Heartbeat.disk:type_name -> ledgerline.v1.Disk
+	21, // 17: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
+	13, // 18: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	6,  // 19: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	7,  // 20: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	6,  // 21: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }

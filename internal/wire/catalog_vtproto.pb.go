@@ -289,6 +289,13 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 			r.Traffic = proto.Clone(rhs).(*api.Traffic)
 		}
 	}
+	if rhs := m.Disk; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Disk }); ok {
+			r.Disk = vtpb.CloneVT()
+		} else {
+			r.Disk = proto.Clone(rhs).(*api.Disk)
+		}
+	}
 	if rhs := m.Damage; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Damage }); ok {
 			r.Damage = vtpb.CloneVT()
@@ -847,6 +854,13 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Traffic, that.Traffic) {
+		return false
+	}
+	if equal, ok := interface{}(this.Disk).(interface{ EqualVT(*api.Disk) bool }); ok {
+		if !equal.EqualVT(that.Disk) {
+			return false
+		}
+	} else if !proto.Equal(this.Disk, that.Disk) {
 		return false
 	}
 	if this.SavedVersion != that.SavedVersion {
@@ -1636,6 +1650,28 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Disk != nil {
+		if vtmsg, ok := interface{}(m.Disk).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Disk)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.Traffic != nil {
 		if vtmsg, ok := interface{}(m.Traffic).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2332,6 +2368,16 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.Traffic)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Disk != nil {
+		if size, ok := interface{}(m.Disk).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Disk)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3863,6 +3909,50 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Traffic); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disk == nil {
+				m.Disk = &api.Disk{}
+			}
+			if unmarshal, ok := interface{}(m.Disk).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Disk); err != nil {
 					return err
 				}
 			}
@@ -6026,6 +6116,50 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Traffic); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disk == nil {
+				m.Disk = &api.Disk{}
+			}
+			if unmarshal, ok := interface{}(m.Disk).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Disk); err != nil {
 					return err
 				}
 			}

@@ -230,6 +230,59 @@ func (x *Effect) GetAttempt() *Attempt {
 	return nil
 }
 
+// FullDisk names a node whose disk cannot take every write.
+type FullDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	State         api.Disk_State         `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerline.v1.Disk_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FullDisk) Reset() {
+	*x = FullDisk{}
+	mi := &file_internal_wire_index_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FullDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FullDisk) ProtoMessage() {}
+
+func (x *FullDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FullDisk.ProtoReflect.Descriptor instead.
+func (*FullDisk) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FullDisk) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *FullDisk) GetState() api.Disk_State {
+	if x != nil {
+		return x.State
+	}
+	return api.Disk_State(0)
+}
+
 // Fetch asks a source for its changes, and renews the index shard's
 // subscription to those that follow.
 type Fetch struct {
@@ -246,6 +299,8 @@ type Fetch struct {
 	WantsLease bool   `protobuf:"varint,6,opt,name=wants_lease,json=wantsLease,proto3" json:"wants_lease,omitempty"`
 	// How long changes wait at the index shard, if it is falling behind.
 	BacklogMs uint32 `protobuf:"varint,7,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// Set if one of the index shard's replicas is short of disk.
+	FullDisk *FullDisk `protobuf:"bytes,15,opt,name=full_disk,json=fullDisk,proto3" json:"full_disk,omitempty"`
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	// Nobody waits for the answer, so it may wait to share a confirmation, or a courier's frame.
@@ -258,7 +313,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_index_proto_msgTypes[2]
+	mi := &file_internal_wire_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +325,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[2]
+	mi := &file_internal_wire_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +338,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fetch) GetBuild() uint32 {
@@ -335,6 +390,13 @@ func (x *Fetch) GetBacklogMs() uint32 {
 	return 0
 }
 
+func (x *Fetch) GetFullDisk() *FullDisk {
+	if x != nil {
+		return x.FullDisk
+	}
+	return nil
+}
+
 func (x *Fetch) GetSpreads() []*api.Spread {
 	if x != nil {
 		return x.Spreads
@@ -377,7 +439,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_wire_index_proto_msgTypes[3]
+	mi := &file_internal_wire_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +451,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[3]
+	mi := &file_internal_wire_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +464,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Feed) GetAfter() uint64 {
@@ -473,7 +535,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_index_proto_msgTypes[4]
+	mi := &file_internal_wire_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +547,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[4]
+	mi := &file_internal_wire_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +560,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Intent) GetKey() []byte {
@@ -536,7 +598,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +610,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +623,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetEntries() []*Effect {
@@ -595,7 +657,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +669,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +682,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChunkReply) GetWaitUs() uint32 {
@@ -644,7 +706,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +718,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +731,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -707,7 +769,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +781,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +794,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadReply) GetRecords() [][]byte {
@@ -779,7 +841,7 @@ type BucketReply struct {
 
 func (x *BucketReply) Reset() {
 	*x = BucketReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +853,7 @@ func (x *BucketReply) String() string {
 func (*BucketReply) ProtoMessage() {}
 
 func (x *BucketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +866,7 @@ func (x *BucketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketReply.ProtoReflect.Descriptor instead.
 func (*BucketReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketReply) GetKeys() [][]byte {
@@ -859,7 +921,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +933,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +946,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sample) GetDefinition() *api.IndexDefinition {
@@ -910,7 +972,7 @@ type SampleReply struct {
 
 func (x *SampleReply) Reset() {
 	*x = SampleReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +984,7 @@ func (x *SampleReply) String() string {
 func (*SampleReply) ProtoMessage() {}
 
 func (x *SampleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +997,7 @@ func (x *SampleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleReply.ProtoReflect.Descriptor instead.
 func (*SampleReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SampleReply) GetRows() uint64 {
@@ -994,7 +1056,10 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\v\n" +
-	"\aRELEASE\x10\x02\"\xa9\x02\n" +
+	"\aRELEASE\x10\x02\"O\n" +
+	"\bFullDisk\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12/\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xe1\x02\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x1e\n" +
 	"\n" +
@@ -1006,7 +1071,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\vwants_lease\x18\x06 \x01(\bR\n" +
 	"wantsLease\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x12/\n" +
+	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x126\n" +
+	"\tfull_disk\x18\x0f \x01(\v2\x19.ledgerline.wire.FullDiskR\bfullDisk\x12/\n" +
 	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aroutine\x18\t \x01(\bR\aroutine\x12\x12\n" +
 	"\x04term\x18\n" +
@@ -1073,38 +1139,42 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_index_proto_goTypes = []any{
 	(Effect_Op)(0),              // 0: ledgerline.wire.Effect.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
 	(*Effect)(nil),              // 2: ledgerline.wire.Effect
-	(*Fetch)(nil),               // 3: ledgerline.wire.Fetch
-	(*Feed)(nil),                // 4: ledgerline.wire.Feed
-	(*Intent)(nil),              // 5: ledgerline.wire.Intent
-	(*Chunk)(nil),               // 6: ledgerline.wire.Chunk
-	(*ChunkReply)(nil),          // 7: ledgerline.wire.ChunkReply
-	(*Read)(nil),                // 8: ledgerline.wire.Read
-	(*ReadReply)(nil),           // 9: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),         // 10: ledgerline.wire.BucketReply
-	(*Sample)(nil),              // 11: ledgerline.wire.Sample
-	(*SampleReply)(nil),         // 12: ledgerline.wire.SampleReply
-	(*api.Spread)(nil),          // 13: ledgerline.v1.Spread
-	(*api.IndexDefinition)(nil), // 14: ledgerline.v1.IndexDefinition
+	(*FullDisk)(nil),            // 3: ledgerline.wire.FullDisk
+	(*Fetch)(nil),               // 4: ledgerline.wire.Fetch
+	(*Feed)(nil),                // 5: ledgerline.wire.Feed
+	(*Intent)(nil),              // 6: ledgerline.wire.Intent
+	(*Chunk)(nil),               // 7: ledgerline.wire.Chunk
+	(*ChunkReply)(nil),          // 8: ledgerline.wire.ChunkReply
+	(*Read)(nil),                // 9: ledgerline.wire.Read
+	(*ReadReply)(nil),           // 10: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),         // 11: ledgerline.wire.BucketReply
+	(*Sample)(nil),              // 12: ledgerline.wire.Sample
+	(*SampleReply)(nil),         // 13: ledgerline.wire.SampleReply
+	(api.Disk_State)(0),         // 14: ledgerline.v1.Disk.State
+	(*api.Spread)(nil),          // 15: ledgerline.v1.Spread
+	(*api.IndexDefinition)(nil), // 16: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.wire.Effect.op:type_name -> ledgerline.wire.Effect.Op
 	1,  // 1: ledgerline.wire.Effect.attempt:type_name -> ledgerline.wire.Attempt
-	13, // 2: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
-	2,  // 3: ledgerline.wire.Feed.effects:type_name -> ledgerline.wire.Effect
-	1,  // 4: ledgerline.wire.Feed.floor:type_name -> ledgerline.wire.Attempt
-	1,  // 5: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
-	2,  // 6: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Effect
-	14, // 7: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
+	3,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
+	15, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
+	2,  // 5: ledgerline.wire.Feed.effects:type_name -> ledgerline.wire.Effect
+	1,  // 6: ledgerline.wire.Feed.floor:type_name -> ledgerline.wire.Attempt
+	1,  // 7: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
+	2,  // 8: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Effect
+	16, // 9: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_proto_init() }
@@ -1112,14 +1182,14 @@ func file_internal_wire_index_proto_init() {
 	if File_internal_wire_index_proto != nil {
 		return
 	}
-	file_internal_wire_index_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

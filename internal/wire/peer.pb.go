@@ -354,6 +354,7 @@ type Inspection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Disk          *api.Disk              `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
 	Reports       []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	Damage        *api.Damage            `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -404,6 +405,13 @@ func (x *Inspection) GetReplicas() uint32 {
 	return 0
 }
 
+func (x *Inspection) GetDisk() *api.Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 func (x *Inspection) GetReports() []*Report {
 	if x != nil {
 		return x.Reports
@@ -444,11 +452,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\xc1\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xea\x01\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\rR\breplicas\x121\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +
+	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage2\xe3\x03\n" +
 	"\x04Peer\x12=\n" +
@@ -481,15 +490,16 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Welcome)(nil),             // 4: ledgerline.wire.Welcome
 	(*Inspection)(nil),          // 5: ledgerline.wire.Inspection
 	(*api.Node)(nil),            // 6: ledgerline.v1.Node
-	(*Report)(nil),              // 7: ledgerline.wire.Report
-	(*api.Damage)(nil),          // 8: ledgerline.v1.Damage
-	(*emptypb.Empty)(nil),       // 9: google.protobuf.Empty
-	(*Join)(nil),                // 10: ledgerline.wire.Join
-	(*api.RevocationLists)(nil), // 11: ledgerline.v1.RevocationLists
-	(*api.AuditRequest)(nil),    // 12: ledgerline.v1.AuditRequest
-	(*Lost)(nil),                // 13: ledgerline.wire.Lost
-	(*CatalogReply)(nil),        // 14: ledgerline.wire.CatalogReply
-	(*api.AuditReply)(nil),      // 15: ledgerline.v1.AuditReply
+	(*api.Disk)(nil),            // 7: ledgerline.v1.Disk
+	(*Report)(nil),              // 8: ledgerline.wire.Report
+	(*api.Damage)(nil),          // 9: ledgerline.v1.Damage
+	(*emptypb.Empty)(nil),       // 10: google.protobuf.Empty
+	(*Join)(nil),                // 11: ledgerline.wire.Join
+	(*api.RevocationLists)(nil), // 12: ledgerline.v1.RevocationLists
+	(*api.AuditRequest)(nil),    // 13: ledgerline.v1.AuditRequest
+	(*Lost)(nil),                // 14: ledgerline.wire.Lost
+	(*CatalogReply)(nil),        // 15: ledgerline.wire.CatalogReply
+	(*api.AuditReply)(nil),      // 16: ledgerline.v1.AuditReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
@@ -499,27 +509,28 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	0,  // 4: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
 	0,  // 5: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
 	0,  // 6: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
-	7,  // 7: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
-	8,  // 8: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
-	9,  // 9: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
-	1,  // 10: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
-	10, // 11: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	11, // 12: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
-	12, // 13: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	9,  // 14: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	13, // 15: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
-	0,  // 16: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 17: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	14, // 18: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	11, // 19: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
-	15, // 20: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
-	5,  // 21: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	9,  // 22: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 7: ledgerline.wire.Inspection.disk:type_name -> ledgerline.v1.Disk
+	8,  // 8: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
+	9,  // 9: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
+	10, // 10: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	1,  // 11: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
+	11, // 12: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	12, // 13: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	13, // 14: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	10, // 15: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	14, // 16: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
+	0,  // 17: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 18: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	15, // 19: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	12, // 20: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	16, // 21: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	5,  // 22: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	10, // 23: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

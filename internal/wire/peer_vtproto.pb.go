@@ -150,6 +150,13 @@ func (m *Inspection) CloneVT() *Inspection {
 	r := new(Inspection)
 	r.Identity = m.Identity.CloneVT()
 	r.Replicas = m.Replicas
+	if rhs := m.Disk; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Disk }); ok {
+			r.Disk = vtpb.CloneVT()
+		} else {
+			r.Disk = proto.Clone(rhs).(*api.Disk)
+		}
+	}
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*Report, len(rhs))
 		for k, v := range rhs {
@@ -368,6 +375,13 @@ func (this *Inspection) EqualVT(that *Inspection) bool {
 				return false
 			}
 		}
+	}
+	if equal, ok := interface{}(this.Disk).(interface{ EqualVT(*api.Disk) bool }); ok {
+		if !equal.EqualVT(that.Disk) {
+			return false
+		}
+	} else if !proto.Equal(this.Disk, that.Disk) {
+		return false
 	}
 	if equal, ok := interface{}(this.Damage).(interface{ EqualVT(*api.Damage) bool }); ok {
 		if !equal.EqualVT(that.Damage) {
@@ -784,6 +798,28 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Disk != nil {
+		if vtmsg, ok := interface{}(m.Disk).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Disk)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7a
+	}
 	if len(m.Reports) > 0 {
 		for iNdEx := len(m.Reports) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Reports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -961,6 +997,16 @@ func (m *Inspection) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Disk != nil {
+		if size, ok := interface{}(m.Disk).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Disk)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Damage != nil {
 		if size, ok := interface{}(m.Damage).(interface {
@@ -1844,6 +1890,50 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 			m.Reports = append(m.Reports, &Report{})
 			if err := m.Reports[len(m.Reports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disk == nil {
+				m.Disk = &api.Disk{}
+			}
+			if unmarshal, ok := interface{}(m.Disk).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Disk); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -2788,6 +2878,50 @@ func (m *Inspection) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Reports = append(m.Reports, &Report{})
 			if err := m.Reports[len(m.Reports)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disk == nil {
+				m.Disk = &api.Disk{}
+			}
+			if unmarshal, ok := interface{}(m.Disk).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Disk); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 50:

@@ -1399,7 +1399,8 @@ type Beat struct {
 	// The sender is about to stop, and wants no leadership.
 	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender is busy, and its next beat will follow soon.
-	Brisk bool `protobuf:"varint,9,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	Brisk bool           `protobuf:"varint,9,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	Disk  api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
 	// The sender has a backlog of work, and is in no state to take leadership back.
 	Behind        bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1469,6 +1470,13 @@ func (x *Beat) GetBrisk() bool {
 		return x.Brisk
 	}
 	return false
+}
+
+func (x *Beat) GetDisk() api.Disk_State {
+	if x != nil {
+		return x.Disk
+	}
+	return api.Disk_State(0)
 }
 
 func (x *Beat) GetBehind() bool {
@@ -1596,13 +1604,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\x94\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xc3\x01\n" +
 	"\x04Beat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x12\x14\n" +
-	"\x05brisk\x18\t \x01(\bR\x05brisk\x12\x16\n" +
+	"\x05brisk\x18\t \x01(\bR\x05brisk\x12-\n" +
+	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
 	"\x06behind\x18\n" +
 	" \x01(\bR\x06behindB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
@@ -1641,6 +1650,7 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*api.Member)(nil),      // 18: ledgerline.v1.Member
 	(*api.Consistency)(nil), // 19: ledgerline.v1.Consistency
 	(api.Shard_Kind)(0),     // 20: ledgerline.v1.Shard.Kind
+	(api.Disk_State)(0),     // 21: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
@@ -1662,11 +1672,12 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 16: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
 	5,  // 17: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	8,  // 18: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	21, // 19: ledgerline.wire.Beat.disk:type_name -> ledgerline.v1.Disk.State
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -513,6 +513,7 @@ func (m *Beat) CloneVT() *Beat {
 	r.Wanted = m.Wanted
 	r.Stopping = m.Stopping
 	r.Brisk = m.Brisk
+	r.Disk = m.Disk
 	r.Behind = m.Behind
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1256,6 +1257,9 @@ func (this *Beat) EqualVT(that *Beat) bool {
 		return false
 	}
 	if this.Behind != that.Behind {
+		return false
+	}
+	if this.Disk != that.Disk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2565,6 +2569,11 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Behind {
 		i--
 		if m.Behind {
@@ -3169,6 +3178,9 @@ func (m *Beat) SizeVT() (n int) {
 	}
 	if m.Behind {
 		n += 2
+	}
+	if m.Disk != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6347,6 +6359,25 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= api.Disk_State(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9532,6 +9563,25 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= api.Disk_State(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

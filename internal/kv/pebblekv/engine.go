@@ -37,6 +37,8 @@ type Config struct {
 	// MemoryBytes covers the block cache and the memtables. They fill with use.
 	// Without cgo they are on the Go heap.
 	MemoryBytes int64
+	// Disk, unless nil, says how much room there is.
+	Disk Disk
 	// FillTableBytes, unless 0, is the size of a filler's tables.
 	FillTableBytes int64
 	Log            *slog.Logger
@@ -51,7 +53,9 @@ type Engine struct {
 	db      *pebble.DB
 	tables  sstable.WriterOptions // for fillers
 	crew    *crew.Crew
-	dropped dropped
+	garbage garbage
+	// baseLevelBytes is how large the level below the top is meant to get.
+	baseLevelBytes int64
 	// serving is false until db is set, which a compaction may precede, and while the engine closes.
 	serving atomic.Bool
 	stalls  atomic.Uint64
@@ -64,10 +68,13 @@ var _ kv.Engine = (*Engine)(nil)
 // open takes the files as they are, and lets benchmarks try other settings.
 func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
+	cfg.Disk = cmp.Or[Disk](cfg.Disk, endlessDisk{})
 	e := &Engine{cfg: cfg, crew: crew.New()}
+	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
 	adjust(options)
+	e.baseLevelBytes = options.LBaseMaxBytes
 	var err error
 	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
 		return nil, e.explain(err)
@@ -108,7 +115,9 @@ func (e *Engine) must(err error) {
 }
 
 // Space opens a space.
-func (e *Engine) Space(id uint64) kv.Space { return &space{view: view{engine: e, id: id, base: e.db}} }
+func (e *Engine) Space(id uint64) kv.Space {
+	return &space{view: view{engine: e, id: id, base: e.db}, usage: e.garbage.track(id)}
+}
 
 // Spaces lists the spaces that hold any key.
 func (e *Engine) Spaces() []uint64 {
@@ -129,7 +138,7 @@ func (e *Engine) Drop(id uint64) {
 	s := e.Space(id)
 	s.DeleteRange(nil, nil)
 	s.Commit()
-	e.reclaimSoon(id)
+	e.garbage.noteDrop(id, e.garbage.track(id))
 }
 
 // Flush returns once every earlier commit is durable.

@@ -29,7 +29,7 @@ func (e *Engine) options() *pebble.Options {
 	memory := max(cmp.Or(e.cfg.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	memtable := min(memory/8, maxMemtableBytes)
 	o := &pebble.Options{
-		FS:                 pacedFS{mirroredFS{e.cfg.FS}, e},
+		FS:                 pacedFS{frugalFS{mirroredFS{e.cfg.FS}, e}, e},
 		FormatMajorVersion: formatVersion,
 		DisableWAL:         true,
 		// Pebble takes its memtables out of the cache's budget.
@@ -47,7 +47,7 @@ func (e *Engine) options() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble would try a failed flush again for ever.
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errNoRoom) {
 					e.must(err)
 				}
 			},

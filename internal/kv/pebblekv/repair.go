@@ -48,6 +48,7 @@ func Open(cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	e.damage = r.damage
+	e.crew.Go(e.reclaim)
 	return e, nil
 }
 

@@ -96,6 +96,7 @@ func (v *view) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) b
 type space struct {
 	view
 	scratch []byte
+	usage   *usage
 }
 
 func (s *space) stored(key []byte) []byte {
@@ -121,7 +122,7 @@ func (s *space) Commit() {
 		return
 	}
 	p.settle()
-	batch := s.engine.db.NewBatch()
+	batch, deletes := s.engine.db.NewBatch(), len(p.cleared) > 0
 	for _, r := range p.cleared {
 		must(batch.DeleteRange(r.lower, r.upper, nil))
 	}
@@ -130,19 +131,30 @@ func (s *space) Commit() {
 			must(batch.Set(p.key(w), value, nil))
 		} else {
 			must(batch.Delete(p.key(w), nil))
+			deletes = true
 		}
 	}
 	must(batch.Commit(pebble.NoSync))
 	must(batch.Close())
 	p.reset()
+	if deletes {
+		s.usage.compacted.Store(false)
+	}
 }
 
 func (s *space) Snapshot() kv.Snapshot {
-	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}}
+	s.usage.snapshots.Add(1)
+	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}, s.usage}
 }
 
 func (s *space) Committed() kv.Reader { return &view{engine: s.engine, id: s.id, base: s.engine.db} }
 
-type snapshot struct{ view }
+type snapshot struct {
+	view
+	usage *usage
+}
 
-func (s *snapshot) Close() { s.engine.must(s.base.Close()) }
+func (s *snapshot) Close() {
+	s.engine.must(s.base.Close())
+	s.usage.snapshots.Add(-1)
+}

@@ -22,6 +22,8 @@ type Shard struct {
 	View *topology.View
 	// Suspended is how much further its wall clock has run than its monotonic one.
 	Suspended time.Duration
+	// Disk, if set, is what its leader is told of a full disk.
+	Disk *wire.FullDisk
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -278,6 +280,8 @@ func (t *term) Propose(command []byte, done func(any)) {
 func (t *term) Confirm(done func()) { t.queueIfLeading(&Step{Kind: Confirm, take: done}) }
 
 func (t *term) ConfirmSoon(done func()) { t.Confirm(done) }
+
+func (t *term) FullDisk() *wire.FullDisk { return t.Disk }
 
 func (t *term) queueIfLeading(step *Step) {
 	if step.From, step.To, step.leader = t.ID, t.ID, t; t.leader == t {

@@ -1,0 +1,68 @@
+package base
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A write takes room on every replica of its shard, and of each index shard that it changes.
+// It is refused here, before anything is logged, if any of those that are up has a full disk.
+
+// fullDiskTrust is for how long an index shard's word on its disks holds. It spans several fetches.
+const fullDiskTrust = 2 * time.Second
+
+// noRoom returns the refusal of a commit that some disk has no room for, or nil.
+func (l *leader) noRoom(c *wire.Commit) *api.Error {
+	blocks := func(full *wire.FullDisk) bool {
+		return full != nil && (c.Op != wire.Commit_DELETE || full.State == api.Disk_EXHAUSTED)
+	}
+	if blocks(l.fullDisk) {
+		return l.diskIsFull(l.fullDisk)
+	}
+	if l.term.Now() >= l.indexDisksFullUntil {
+		return nil
+	}
+	for _, e := range c.Effects {
+		if full := l.indexFullDisk(e.Shard); blocks(full) {
+			return l.diskIsFull(full)
+		}
+	}
+	return nil
+}
+
+func (l *leader) hearOfDisks(f *feed, full *wire.FullDisk) {
+	f.fullDisk, f.fullUntil = full, l.term.Now()+fullDiskTrust
+	if full != nil {
+		l.indexDisksFullUntil = f.fullUntil
+	}
+}
+
+func (l *leader) indexFullDisk(shard uint32) *wire.FullDisk {
+	if f := l.feeds[shard]; f != nil && l.term.Now() < f.fullUntil {
+		return f.fullDisk
+	}
+	return nil
+}
+
+// roomToBackfill reports whether all of a build's shards can take more entries.
+func (l *leader) roomToBackfill(b *build) bool {
+	for i := 0; i < len(b.Ranges) && l.term.Now() < l.indexDisksFullUntil; i++ {
+		if l.indexFullDisk(b.Ranges[i].Shard) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *leader) diskIsFull(full *wire.FullDisk) *api.Error {
+	remedy := "delete records, drop a table or an index"
+	if full.State == api.Disk_EXHAUSTED {
+		remedy = "drop a table or an index"
+	}
+	err := api.Errorf(api.Error_OVERLOADED, "the disk of node %s is full, so nothing was written; reads go on. To make room, %s, or add disk or nodes",
+		l.term.View().Node(full.Node).GetName(), remedy)
+	err.RetryAfterMs = 1000 + l.term.Rand().Uint32N(1000)
+	return err
+}

@@ -1,0 +1,179 @@
+// Package diskspace keeps a node from filling its disk. A write that has been acknowledged
+// must be flushed, and even a delete takes room before it gives any, so the node has to
+// stop growing well before the end. As free space falls through a reserve R:
+//
+//	below R     the disk is FULL: writes that add data are refused
+//	below R/2   the Raft log is cut to a few segments
+//	below R/4   compactions give up, and are tried again later
+//	below R/8   the ballast is deleted; if that does not help, the disk is EXHAUSTED, and deletes are refused too
+//
+// The disk is FULL sooner if the engine's next compaction would not fit above R/2, for then deletes could free nothing.
+//
+// The ballast is a file that holds nothing but space. It is for when another program fills
+// the disk, and lets the node go on, or start, even then. This package only measures and
+// keeps the ballast. Those who write ask it, and everything returns to normal with the space.
+package diskspace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	ballastFile = "BALLAST"
+	// minBallast is all that is held on a disk with more than ampleReserves free. On any other it is half of the reserve.
+	minBallast    = 4 << 20
+	ampleReserves = 8
+	maxReserve    = 1 << 30
+
+	amplePoll, closePoll = 250 * time.Millisecond, 25 * time.Millisecond
+)
+
+// Config says which disk to watch.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// ReserveBytes, if 0, is half of MemoryBytes, which bounds what is yet to be flushed. That is capped at
+	// 1 GiB, and at a quarter of the disk.
+	ReserveBytes, MemoryBytes int64
+	Log                       *slog.Logger
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	cfg  Config
+	path string
+	last atomic.Pointer[api.Disk]
+	// compactionRoom is what the engine last asked for.
+	compactionRoom atomic.Uint64
+
+	mu sync.Mutex
+	// ballast is how much this process has allocated. The file may hold more, from an earlier one.
+	ballast uint64
+}
+
+// Open takes a first measurement, and deletes the ballast if the node could not start otherwise.
+func Open(cfg Config) *Monitor {
+	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	m := &Monitor{cfg: cfg, path: cfg.FS.PathJoin(cfg.Dir, ballastFile)}
+	m.last.Store(&api.Disk{})
+	m.measure()
+	return m
+}
+
+// Run measures, and keeps the ballast, until the context ends. Only the owner of the directory may call it.
+func (m *Monitor) Run(ctx context.Context, compactionRoom func() uint64) {
+	for {
+		m.compactionRoom.Store(compactionRoom())
+		disk := m.measure()
+		pause, ballast := amplePoll, uint64(minBallast)
+		if disk.FreeBytes < ampleReserves*disk.ReserveBytes {
+			pause, ballast = closePoll, m.reserve(disk.SizeBytes)/2
+		}
+		m.growBallast(disk, ballast)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// Disk returns the last measurement, which must not be changed. It is all zeros if there has been none.
+func (m *Monitor) Disk() *api.Disk { return m.last.Load() }
+
+// State is that of the last measurement.
+func (m *Monitor) State() api.Disk_State { return m.Disk().State }
+
+// Full reports whether writes are being refused.
+func (m *Monitor) Full() bool { return m.State() != api.Disk_OK }
+
+// ShortensLog reports whether the Raft log should keep no more than it must.
+func (m *Monitor) ShortensLog() bool {
+	disk := m.Disk()
+	return disk.FreeBytes < m.reserve(disk.SizeBytes)/2
+}
+
+// RoomToCompact measures anew, since a compaction can write a lot between two polls.
+func (m *Monitor) RoomToCompact() bool {
+	disk := m.measure()
+	return disk.FreeBytes >= m.reserve(disk.SizeBytes)/4
+}
+
+// FS returns the file system, on which a write that finds no space has the ballast deleted, and is tried once more.
+func (m *Monitor) FS() vfs.FS { return vfs.OnDiskFull(m.cfg.FS, m.DropBallast) }
+
+// DropBallast frees the space that is held for an emergency.
+func (m *Monitor) DropBallast() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dropBallast()
+}
+
+func (m *Monitor) dropBallast() bool {
+	m.ballast = 0
+	if m.cfg.FS.Remove(m.path) != nil {
+		return false
+	}
+	m.cfg.Log.Warn("the disk has no space left, so its ballast has been deleted")
+	return true
+}
+
+// reserve is R.
+func (m *Monitor) reserve(size uint64) uint64 {
+	return cmp.Or(uint64(m.cfg.ReserveBytes), min(uint64(m.cfg.MemoryBytes)/2, maxReserve, size/4))
+}
+
+func (m *Monitor) measure() *api.Disk {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	was := m.Disk()
+	usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir)
+	reserve := m.reserve(usage.TotalBytes)
+	if err == nil && usage.AvailBytes < reserve/8 && m.dropBallast() {
+		usage, err = m.cfg.FS.GetDiskUsage(m.cfg.Dir)
+	}
+	if err != nil || usage.TotalBytes == 0 {
+		return was // The directory is yet to be made, or its file system does not say.
+	}
+	disk := &api.Disk{FreeBytes: usage.AvailBytes, SizeBytes: usage.TotalBytes, ReserveBytes: max(reserve, reserve/2+m.compactionRoom.Load())}
+	switch {
+	case disk.FreeBytes < reserve/8:
+		disk.State = api.Disk_EXHAUSTED
+	case disk.FreeBytes < disk.ReserveBytes, was.State != api.Disk_OK && disk.FreeBytes < disk.ReserveBytes+reserve/8:
+		disk.State = api.Disk_FULL
+	}
+	m.last.Store(disk)
+	if was.State == api.Disk_OK && disk.State != api.Disk_OK {
+		m.cfg.Log.Warn("the disk is full; writes that add data are refused", "free", disk.FreeBytes, "reserve", disk.ReserveBytes)
+	} else if was.State != api.Disk_OK && disk.State == api.Disk_OK {
+		m.cfg.Log.Info("the disk has room again", "free", disk.FreeBytes)
+	}
+	return disk
+}
+
+// growBallast never takes space that would bring the disk near to full.
+func (m *Monitor) growBallast(disk *api.Disk, want uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if want <= m.ballast || disk.FreeBytes < want-m.ballast+disk.ReserveBytes*3/2 {
+		return
+	}
+	m.ballast = want // A file system that cannot allocate is not asked again.
+	file, err := m.cfg.FS.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, int64(want)), file.Close())
+	}
+	if err != nil {
+		m.cfg.Log.Warn("no ballast is kept, so another program that fills the disk will stop this node", "error", err)
+	}
+}

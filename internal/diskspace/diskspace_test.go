@@ -1,0 +1,68 @@
+package diskspace
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const reserve = 80 << 20
+
+// meteredFS has as much space as a test gives it, less half of the reserve while there is a ballast.
+type meteredFS struct {
+	vfs.FS
+	unused uint64
+}
+
+func (fs *meteredFS) hasBallast() bool {
+	_, err := fs.Stat(ballastFile)
+	return err == nil
+}
+
+func (fs *meteredFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{AvailBytes: fs.unused, TotalBytes: 4 * reserve}
+	if fs.hasBallast() {
+		usage.AvailBytes -= reserve / 2
+	}
+	return usage, nil
+}
+
+func TestEachStepDownAndBackUp(t *testing.T) {
+	fs := &meteredFS{FS: vfs.NewMem()}
+	m := Open(Config{FS: fs, MemoryBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)})
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	type outcome struct {
+		state                       api.Disk_State
+		ballast, shortLog, compacts bool
+	}
+	for _, step := range []struct {
+		percent uint64 // of the reserve, unused but for the ballast
+		want    outcome
+	}{
+		{400, outcome{api.Disk_OK, true, false, true}},
+		{155, outcome{api.Disk_OK, true, false, true}},
+		{145, outcome{api.Disk_FULL, true, false, true}},
+		{155, outcome{api.Disk_FULL, true, false, true}}, // It does not flap.
+		{95, outcome{api.Disk_FULL, true, true, true}},
+		{70, outcome{api.Disk_FULL, true, true, false}},
+		{55, outcome{api.Disk_FULL, false, false, true}},
+		{10, outcome{api.Disk_EXHAUSTED, false, true, false}},
+		{160, outcome{api.Disk_OK, false, false, true}}, // A ballast would make it full again.
+		{210, outcome{api.Disk_OK, true, false, true}},
+	} {
+		fs.unused = reserve * step.percent / 100
+		m.Run(once, func() uint64 { return 0 })
+		if got := (outcome{m.State(), fs.hasBallast(), m.ShortensLog(), m.RoomToCompact()}); got != step.want {
+			t.Errorf("at %d%%: got %+v, want %+v", step.percent, got, step.want)
+		}
+	}
+	m.Run(once, func() uint64 { return 2 * reserve })
+	if !m.Full() {
+		t.Error("writes go on, though the next compaction would not fit")
+	}
+}

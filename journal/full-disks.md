@@ -1,0 +1,34 @@
+# Full disks
+
+**The problem.** Replicas hold the same data, so their disks fill together. We had treated a full disk as one node's failure: it stops, and the others go on.
+An attack from outside filled three at once. All three stopped, and stopped again at each start, so nothing could be read or dropped. It also showed that a drop freed
+nothing on a quiet node: its range tombstone sat in a memtable that no write came to flush.
+
+**Where to refuse.**
+
+| Option | Verdict |
+|---|---|
+| At the host's admission | It cannot tell a retry that already has a result, nor which index shards a write is bound for. |
+| By a flag in the catalog | A second late, and stale while the catalog is down. |
+| At the base leader, beside back-pressure | Taken. Replicas tell their leader in their heartbeats, and an index leader tells its sources in its fetches. The leader looks once a tick, so a write pays for a nil check and a comparison of times. |
+| Only when a majority is full | The third node would then have to refuse entries and fall behind, and its next snapshot would not fit either. We refuse if any replica that is up is full. The price is that one full node refuses the writes of all its shards, until it has room, or is drained or stopped. |
+
+The error is `overloaded`, which says that nothing was written and which clients do not retry by themselves. `unavailable` would have had them wait out their timeouts.
+Deletes go on until almost nothing is left, and drops always. Backfills pause, a full node takes no snapshot, and placement copies nothing to it.
+
+**The reserve.** `internal/diskspace` has the steps. The ballast is for when another program fills the disk: a write that finds no space deletes it and is tried again, and so is a start.
+It is 4 MiB until the disk comes within eight reserves of full, so that a hundred nodes on one laptop do not hold 50 GiB.
+
+**What we got wrong.** These are runs of three nodes on 200 MiB of tmpfs each, filled by 32 writers of 200 KB records, then killed and restarted, on a busy machine.
+
+| We believed | What happened | Now |
+|---|---|---|
+| A compaction that does not fit can just fail, and a manual one will free the space. | Pebble runs its own compactions first, and does not back off from the top level. One that kept failing starved ours, and in 4 of 13 runs a drop had freed nothing on some node when we stopped waiting, after 12 to 40 s. | A failure ends our wait, and the dropped range is excised, which needs no room. In 12 of 12 runs the space was back within 3.7 s. |
+| A fixed reserve leaves room to compact deletes away. | The tombstones land in one small table that spans every shard, so the top two levels are compacted as one piece. With half of the records deleted, 3 of 4 runs still refused writes after 40 s. | The disk counts as full once that piece would no longer fit. 8 of 8 runs (two on 500 MiB) took writes again within 3.4 s. They held about 305 records instead of 370. |
+
+Excising always would be simpler. But it frees only the tables that hold nothing else, which for small shards is none, and it takes keys from open snapshots.
+
+A quiet node had 188 MiB of data before a drop, and none two minutes later; before, that space stayed taken. Rounds for drops are at least 10 s apart, since moves drop replicas too and each round costs a flush.
+
+**What is left.** If another program takes all the space and then the ballast's too, the node stops as it used to, and starts once there is room. If it takes only part, deletes may
+free nothing until a compaction fits; a drop still does. The Raft log's segments are given back only below half of the reserve. None of this was measured on disks of a realistic size.

@@ -8,4 +8,4 @@ plugins:
     opt: paths=source_relative
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal]
+    opt: [paths=source_relative, features=marshal+unmarshal_unsafe+size+clone+equal]

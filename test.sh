@@ -33,12 +33,12 @@ check_fuzz() {
 
 # The race detector has nothing to find in one goroutine, and would slow it tenfold.
 check_simulation() {
-  go test ./internal/sim -timeout 0 -v -run 'Schedules|Replays' -schedules "${SCHEDULES:-500}"
+  go test ./internal/lab/sim -timeout 0 -v -run 'Schedules|Replays' -schedules "${SCHEDULES:-500}"
 }
 
 # Only when named, since it takes many minutes: shows that the simulation catches each planted bug.
 check_planted() {
-  go test ./internal/sim -timeout 0 -v -run Planted -planted
+  go test ./internal/lab/sim -timeout 0 -v -run Planted -planted
 }
 
 # Many tests start clusters of processes, so few packages run at once on a small machine.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 func TestCopyIsRefreshedBeforeItRefuses(t *testing.T) {

@@ -25,10 +25,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/crew"
-	"github.com/ledgerline/ledgerline/internal/rpc"
-	"github.com/ledgerline/ledgerline/internal/schema"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/sys/stopper"
 )
 
 const (
@@ -62,7 +62,7 @@ type Config struct {
 // Client talks to one cluster.
 type Client struct {
 	config  Config
-	crew    *crew.Crew
+	crew    *stopper.Crew
 	catalog catalog
 	admin   admin
 
@@ -87,7 +87,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	c := &Client{config: config, crew: crew.New()}
+	c := &Client{config: config, crew: stopper.New()}
 	c.catalog.view.Store(&topology.View{})
 	if config.View != nil {
 		return c, nil
@@ -108,7 +108,7 @@ func (c *Client) Close() error {
 // connect makes a gRPC connection that dials when it is first used.
 func (c *Client) connect(address string) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(rpc.Credentials(c.config.TLS)),
+		grpc.WithTransportCredentials(grpcutil.Credentials(c.config.TLS)),
 		grpc.WithDisableRetry(),
 		grpc.WithContextDialer(c.config.Dialer),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),

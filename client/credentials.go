@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 
-	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 )
 
 // LoadTLS returns a Config.TLS from a folder with the ca.crt that `ledgerline

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 )
 
 // These are for errors.Is. For the message and the retry hint, use errors.As
@@ -50,7 +50,7 @@ func fromStatus(err error) (_ *api.Error, answered bool) {
 	if e, ok := errors.AsType[*api.Error](err); ok {
 		return e, true
 	}
-	if e := rpc.FromStatus(err); e != nil {
+	if e := grpcutil.FromStatus(err); e != nil {
 		return e, true
 	}
 	s := status.Convert(err)

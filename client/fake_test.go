@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/outbox"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -69,7 +69,7 @@ func newFake(t testing.TB) *fake {
 		if err != nil {
 			t.Fatal(err)
 		}
-		server := grpc.NewServer(grpc.ForceServerCodecV2(rpc.Codec{}), grpc.WaitForHandlers(true))
+		server := grpc.NewServer(grpc.ForceServerCodecV2(grpcutil.Codec{}), grpc.WaitForHandlers(true))
 		api.RegisterAdminServer(server, fakeNode{fake: f, id: id})
 		life, end := context.WithCancel(context.Background())
 		go server.Serve(sorter{listener, fakeNode{fake: f, id: id}, life, end})
@@ -194,7 +194,7 @@ func (n fakeNode) serve(conn *framed.Conn) {
 	}
 	for out := outbox.New(); conn.Drain(out) == nil; {
 		req, reply := &api.DirectRequest{}, &api.DirectReply{}
-		if message, err := conn.Receive(maxRequestBytes + 1024); err != nil || req.UnmarshalVT(message) != nil {
+		if message, err := conn.Receive(maxRequestBytes + 1024); err != nil || req.UnmarshalVTUnsafe(message) != nil {
 			return
 		}
 		n.with(func() {
@@ -221,7 +221,7 @@ func (n fakeNode) Catalog(ctx context.Context, req *api.CatalogRequest) (delta *
 		case !req.Fresh:
 			delta = n.copied
 		case n.catalogDown:
-			err = rpc.ToStatus(api.Errorf(api.Error_UNAVAILABLE, "the catalog is down"))
+			err = grpcutil.ToStatus(api.Errorf(api.Error_UNAVAILABLE, "the catalog is down"))
 		default:
 			n.freshReads++
 			delta = n.catalog
@@ -237,7 +237,7 @@ func (n fakeNode) Catalog(ctx context.Context, req *api.CatalogRequest) (delta *
 func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.AlterReply, err error) {
 	n.with(func() {
 		if n.catalogDown {
-			err = rpc.ToStatus(api.AlterUnknown(&api.Error{}))
+			err = grpcutil.ToStatus(api.AlterUnknown(&api.Error{}))
 		}
 	})
 	if err != nil {

@@ -5,8 +5,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // TestMain starts a node for the examples.

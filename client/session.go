@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/token"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 )
 
 // recent is how long a session names a write in its queries. A healthy index has

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/token"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 )
 
 func TestSessionNamesOnlyWhatItMust(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // settle takes in the end of a try. It returns the call's answer if that is one.

@@ -43,7 +43,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 The *witness* of the older rows is the rule that pledges replaced (`restart-rule.md`), and its unit tests went with it.
 
 Seeds are not given, because any change to the code changes what a seed does. Instead, several of these bugs can be put back
-(`internal/sim/testdata/planted`), and `./test.sh planted` shows that the simulation still finds them.
+(`internal/lab/sim/testdata/planted`), and `./test.sh planted` shows that the simulation still finds them.
 
 | What was wrong | How it showed | The fix | What holds it |
 |---|---|---|---|

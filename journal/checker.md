@@ -29,7 +29,7 @@ every row that its value had ever had.
   knows better is away, which hardly happens by chance. The fault `forgetful-majority` now arranges it.
 
 **How sharp a run on real processes is.** We gave each of 22 planted bugs one minute of chaos on 4 nodes and 12 shards
-(`go test ./internal/sim -run Planted -planted-chaos 1`). It caught 10: ignored marks, ignored tokens, a lease forgotten at an
+(`go test ./internal/lab/sim -run Planted -planted-chaos 1`). It caught 10: ignored marks, ignored tokens, a lease forgotten at an
 election, no fence on attempts, no latch, a query that ignores a spread, ready too early, a retry applied twice, no check on
 read, and under-reported lag. With `forgetful-majority` it caught the missing restart gate too, in its third minute. It missed
 the rest, among them an acknowledgement before the sync (kill -9 loses nothing), a backfill without versions, claims that expire,

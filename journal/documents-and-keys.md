@@ -3,7 +3,7 @@
 **The problem.** A write is checked, keyed and turned into index entries, before and after, and every page carries
 fifty records. Decoding each into a tree of messages would put most of that cost into the allocator.
 
-**Records.** We keep the serialized protobuf and walk it in place. On an order of 8 fields (`go test -bench . ./internal/schema`,
+**Records.** We keep the serialized protobuf and walk it in place. On an order of 8 fields (`go test -bench . ./internal/meta/schema`,
 three runs on a Xeon that other work was sharing):
 
 | | Time | Allocations |

@@ -18,7 +18,7 @@ This choice was made by reading source and issue threads. No other Raft library 
 tick and write to pass through our code. Only a bare core allows that. The same property lets the whole system run in a
 deterministic simulation. Version 3.7 is needed: earlier ones can serve a stale read when a ReadIndex is retried.
 
-The price is `internal/host`, `internal/replica` and `internal/raftlog`.
+The price is `internal/replication/host`, `internal/replication/replica` and `internal/storage/raftlog`.
 
 **Pebble** is pure Go, so there is one static binary. It has atomic batches, snapshots and range deletes, runs without its own
 write-ahead log, and can be small. Its file system layer can lose unsynced data on request, which our own log's tests and the

@@ -6,7 +6,7 @@ one day run on an empty folder, and must not found a second. This was settled by
 **The options.** An `init` command or a bootstrap flag is one more step, and a flag left in place is the very mistake to
 avoid. Founding by a majority of blank nodes lets two wiped founders out of three start afresh while the third has the data.
 We chose unanimity: the first founder founds only when every founder answers, and is blank. The price is that all founders
-must be up the first time. `internal/bootstrap` has the argument for crashes.
+must be up the first time. `internal/node/bootstrap` has the argument for crashes.
 
 **Where we were wrong.** We wrote that this fails only if every node in `--peers` loses its disk at once, and took that for three losses.
 A cluster that began as one node has one founder. It bootstrapped again within milliseconds, denied every record, and the two good nodes,
@@ -24,7 +24,7 @@ Which cluster is older is read from its id, which begins with the time of its bo
 that has tables running, or halt a founder of the first; it destroys nothing. What remains without `--join-only`: a founder on an empty disk, no member able to reach it,
 and a client that creates a table there. Those writes are kept, but in a cluster of their own. `status` and the log say so for as long as it could happen.
 
-The decisions are in `internal/bootstrap`, without I/O. 15% of the simulation's schedules grow from one node, as does chaos with an even seed. When they were planted,
+The decisions are in `internal/node/bootstrap`, without I/O. 15% of the simulation's schedules grow from one node, as does chaos with an even seed. When they were planted,
 a founder that does not listen was caught by seed 41, and a second cluster that never yields by seed 153.
 
 **Every node at a new address.** Addresses are in the catalog, whose replicas need each other's to start. A node learned only those of its `--peers`, and of whoever

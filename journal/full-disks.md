@@ -16,7 +16,7 @@ nothing on a quiet node: its range tombstone sat in a memtable that no write cam
 The error is `overloaded`, which says that nothing was written and which clients do not retry by themselves. `unavailable` would have had them wait out their timeouts.
 Deletes go on until almost nothing is left, and drops always. Backfills pause, a full node takes no snapshot, and placement copies nothing to it.
 
-**The reserve.** `internal/diskspace` has the steps. The ballast is for when another program fills the disk: a write that finds no space deletes it and is tried again, and so is a start.
+**The reserve.** `internal/storage/diskspace` has the steps. The ballast is for when another program fills the disk: a write that finds no space deletes it and is tried again, and so is a start.
 It is 4 MiB until the disk comes within eight reserves of full, so that a hundred nodes on one laptop do not hold 50 GiB.
 
 **What we got wrong.** These are runs of three nodes on 200 MiB of tmpfs each, filled by 32 writers of 200 KB records, then killed and restarted, on a busy machine.

@@ -8,7 +8,7 @@ balancer that reacts to its own moves can copy data for ever.
 
 ## What was chosen
 
-A pure function, `internal/placement`, with an ordered list of measures: replicas in one zone, then unevenness within a
+A pure function, `internal/shard/catalog/placement`, with an ordered list of measures: replicas in one zone, then unevenness within a
 table or index, then unevenness overall. A move is made only if it improves the first measure that it changes, and a
 replica counts at its destination from the start. That is the whole argument that moves end. Balancing by measured load
 was not tried: it gives up that argument, and hashing already evens out the load within a table.

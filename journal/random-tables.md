@@ -4,7 +4,7 @@
 So 100,000 schedules said nothing of a bug that needs no fault, only a list in an indexed field ([unindexable-records](unindexable-records.md)).
 The checker could not have told either. Its records held four kinds of value, and it ignored case by lowering it, which is not what the API says.
 
-**What we did.** `internal/randgen` draws a table: a key of one to three fields, and for each of six paths a few values. They come from lists of neighbours
+**What we did.** `internal/lab/randgen` draws a table: a key of one to three fields, and for each of six paths a few values. They come from lists of neighbours
 that are easily confused (`1`, `1.0` and `10e-1`; `ı`, `i` and `İ`; text that ends in a zero byte), with some within 32 bytes of a limit. Each path has its own
 rate of lists, maps and ambiguous nesting, which is often zero, so that some builds succeed. One client builds drawn indexes over whatever the table
 holds, one after another. When one fails it often mends the listed records and tries again, while the others go on writing.

@@ -12,7 +12,7 @@ acknowledged write in under twenty steps.
   The price is one new rule: a leader may still count on entries that the follower lost, and the library never lowers that
   count. Heartbeats therefore name the entry, and a follower that lacks it forces a new term.
 
-The rule has had three versions. The present one is in `internal/rejoin`, and is told of [last](#crash-vectors-and-a-marker). The first two called it the *gate*.
+The rule has had three versions. The present one is in `internal/replication/rejoin`, and is told of [last](#crash-vectors-and-a-marker). The first two called it the *gate*.
 
 **What modelling found in the first version.** Each was first seen while writing the model down.
 

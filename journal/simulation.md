@@ -1,7 +1,7 @@
 # The simulation
 
 **The problem.** Faults on real processes come a few dozen a minute, and a failure cannot be run again. The bugs that matter need three
-or four things to coincide. `internal/sim` runs the real host, Raft, log, catalog, base and index code in one goroutine, from a seed.
+or four things to coincide. `internal/lab/sim` runs the real host, Raft, log, catalog, base and index code in one goroutine, from a seed.
 
 **Choices.**
 

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/decimal"
+	"github.com/ledgerline/ledgerline/record/decimal"
 )
 
 const (

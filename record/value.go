@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/ledgerline/internal/decimal"
+	"github.com/ledgerline/ledgerline/record/decimal"
 )
 
 // Value is a serialized [api.Value]. The nil Value, which [Doc.Get] returns

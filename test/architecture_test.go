@@ -9,17 +9,13 @@ import (
 	"testing"
 )
 
-// rowsOf reads the table of packages, and returns the row of each folder that it names.
+// rowsOf reads the table of folders, and returns the row of each one in its first column.
 func rowsOf(document string) map[string]int {
 	rows, quoted := map[string]int{}, regexp.MustCompile("`([^`]+)`")
 	_, table, _ := strings.Cut(document, "## Packages")
-	for row, line := range regexp.MustCompile(`(?m)^\| \*\*.*`).FindAllString(table, -1) {
-		for _, name := range quoted.FindAllStringSubmatch(line, -1) {
-			if strings.Contains(name[1], "/") {
-				rows[path.Clean(name[1])] = row
-			} else {
-				rows["internal/"+name[1]] = row
-			}
+	for row, cell := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(table, -1) {
+		for _, name := range quoted.FindAllStringSubmatch(cell, -1) {
+			rows[path.Clean(name[1])] = row
 		}
 	}
 	return rows
@@ -56,6 +52,9 @@ func TestImportsPointDownTheListInArchitecture(t *testing.T) {
 		for _, imported := range names[1:] {
 			if strings.HasPrefix(imported, module) && rowOf(imported) < row {
 				t.Errorf("%s imports %s, which is above it", names[0], imported)
+			}
+			if strings.HasPrefix(names[0], module+"internal/replication") && strings.HasPrefix(imported, module+"internal/shard/") {
+				t.Errorf("%s imports %s, and may know only the contract", names[0], imported)
 			}
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/chaos"
-	"github.com/ledgerline/ledgerline/internal/chaos/workload"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // smallChaos fits two cores.

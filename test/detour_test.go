@@ -9,11 +9,11 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/chaos"
-	"github.com/ledgerline/ledgerline/internal/chaos/network"
-	"github.com/ledgerline/ledgerline/internal/chaos/workload"
-	"github.com/ledgerline/ledgerline/internal/history"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/network"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // cutTime outlasts a lease, and the time after which a silent link is given up.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/chaos"
-	"github.com/ledgerline/ledgerline/internal/chaos/workload"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // The history is checked as well, with clients at every node all the while.

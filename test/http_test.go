@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // TestHTTP holds a real cluster to docs/api.md.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
 // curl talks to a cluster as an outsider would: in plain text, with the content

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/chaos"
-	"github.com/ledgerline/ledgerline/internal/chaos/workload"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // In these scenes one node's disk goes back to a copy. It then meets only a

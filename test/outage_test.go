@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/chaos"
-	"github.com/ledgerline/ledgerline/internal/chaos/workload"
-	"github.com/ledgerline/ledgerline/internal/history"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/schema"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 var outageTime = flag.Duration("outage", 5*time.Second, "how long an index shard is down; try 3m")

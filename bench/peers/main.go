@@ -17,9 +17,9 @@ import (
 	"github.com/ledgerline/ledgerline/bench/peers/chart"
 	"github.com/ledgerline/ledgerline/bench/peers/postgres"
 	"github.com/ledgerline/ledgerline/bench/peers/process"
-	"github.com/ledgerline/ledgerline/internal/bench"
-	"github.com/ledgerline/ledgerline/internal/bench/traffic"
-	"github.com/ledgerline/ledgerline/internal/bench/usage"
+	"github.com/ledgerline/ledgerline/internal/lab/bench"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 )
 
 func main() {

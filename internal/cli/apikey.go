@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/access"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 )
 
 func apiKeyCommand() *cobra.Command {
@@ -33,8 +33,8 @@ keys only if they run with --certs.`,
 	}
 	expires := cmd.Flags().String("expires", "", "when the key stops working: after a time such as 12h or 90d, or at a date such as 2030-01-31 (default: never)")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		secret := access.NewSecret()
-		key := &api.APIKey{Name: args[0], Hash: access.Hash(secret)}
+		secret := auth.NewSecret()
+		key := &api.APIKey{Name: args[0], Hash: auth.Hash(secret)}
 		if *expires != "" {
 			at, err := parseExpiry(*expires, time.Now())
 			if err != nil {
@@ -43,7 +43,7 @@ keys only if they run with --certs.`,
 			key.Expires = at.Unix()
 		}
 		for _, text := range args[1:] {
-			grant, err := access.ParseGrant(text)
+			grant, err := auth.ParseGrant(text)
 			if err != nil {
 				return fmt.Errorf("%s: %w", text, err)
 			}
@@ -56,7 +56,7 @@ keys only if they run with --certs.`,
 			fmt.Fprintln(r.notes, "Warning: this key protects nothing. The cluster has no TLS, so whoever reaches a node has every right.\n"+
 				"Nodes ask for keys once they run with --certs; see `ledgerline certs`.")
 		}
-		return r.show(map[string]string{"name": key.Name, "secret": secret, "expires": access.FormatExpiry(key)}, func() { r.say("%s", secret) })
+		return r.show(map[string]string{"name": key.Name, "secret": secret, "expires": auth.FormatExpiry(key)}, func() { r.say("%s", secret) })
 	})
 }
 
@@ -92,9 +92,9 @@ func listAPIKeysCommand() *cobra.Command {
 		for _, key := range r.view(ctx).APIKeys() {
 			var grants []string
 			for _, g := range key.Grants {
-				grants = append(grants, access.FormatGrant(g))
+				grants = append(grants, auth.FormatGrant(g))
 			}
-			expires, expired := access.FormatExpiry(key), access.Expired(key, time.Now())
+			expires, expired := auth.FormatExpiry(key), auth.Expired(key, time.Now())
 			keys = append(keys, map[string]any{"name": key.Name, "grants": grants, "expires": expires, "expired": expired})
 			if expired {
 				expires += " (expired)"

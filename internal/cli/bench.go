@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/internal/bench"
-	"github.com/ledgerline/ledgerline/internal/bench/report"
-	"github.com/ledgerline/ledgerline/internal/quillmart"
+	"github.com/ledgerline/ledgerline/internal/lab/bench"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 func benchCommand() *cobra.Command {

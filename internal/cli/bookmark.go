@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/transfer"
+	"github.com/ledgerline/ledgerline/internal/cli/bulk"
 )
 
 // bookmark is the place that an import has reached. One without a path keeps nothing.
@@ -18,7 +18,7 @@ type bookmark struct {
 		Table          uint32
 		Size, Modified int64
 	}
-	At transfer.Position
+	At bulk.Position
 }
 
 // findBookmark moves the file to where an earlier run of the same import stopped.
@@ -39,7 +39,7 @@ func findBookmark(file *os.File, cluster uint64, table *api.Table, restart bool)
 }
 
 // save gives up for good at its first failure.
-func (b *bookmark) save(at transfer.Position) error {
+func (b *bookmark) save(at bulk.Position) error {
 	if b.At = at; b.path == "" {
 		return nil
 	}

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/internal/demo"
+	"github.com/ledgerline/ledgerline/internal/cli/demo"
 )
 
 func demoCommand() *cobra.Command {

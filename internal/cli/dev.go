@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
 func devCommand() *cobra.Command {

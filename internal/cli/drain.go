@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/progress"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
 )
 
 func drainCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/internal/progress"
-	"github.com/ledgerline/ledgerline/internal/transfer"
+	"github.com/ledgerline/ledgerline/internal/cli/bulk"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
 )
 
 func exportCommand() *cobra.Command {
@@ -29,7 +29,7 @@ result is no snapshot, but has exactly one line for every record that existed th
 		bar := progress.New(r.notes, "Exporting "+args[0], "records")
 		export := func(out io.Writer) error {
 			defer bar.Clear()
-			return transfer.Export(ctx, r.Client, args[0], out, func(n int64) {
+			return bulk.Export(ctx, r.Client, args[0], out, func(n int64) {
 				records = n
 				if !progress.IsTerminal(out) {
 					bar.Set(n, 0)

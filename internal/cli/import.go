@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/progress"
-	"github.com/ledgerline/ledgerline/internal/transfer"
+	"github.com/ledgerline/ledgerline/internal/cli/bulk"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
 )
 
 func importCommand() *cobra.Command {
@@ -54,13 +54,13 @@ func (r *remote) importFrom(ctx context.Context, table *api.Table, input io.Read
 		fmt.Fprintf(r.notes, "Resuming after line %s.\n", humanize.Comma(mark.At.Lines))
 	}
 	start, bar := mark.At.Offset, progress.New(r.notes, "Importing "+table.Name, progress.Bytes)
-	at, err := transfer.Import{
+	at, err := bulk.Import{
 		Cluster: r.Client, Table: table,
 		Refused: func(line int64, reason error) {
 			bar.Clear()
 			fmt.Fprintf(r.notes, "line %d: %v\n", line, reason)
 		},
-		Reached: func(at transfer.Position) {
+		Reached: func(at bulk.Position) {
 			if err := mark.save(at); err != nil {
 				bar.Clear()
 				fmt.Fprintf(r.notes, "Going on, but unable to resume from here: %v\n", err)

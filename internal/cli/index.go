@@ -11,8 +11,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/describe"
-	"github.com/ledgerline/ledgerline/internal/progress"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 )
 
 func indexCommand() *cobra.Command {

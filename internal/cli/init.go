@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/internal/folder"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 func initCommand() *cobra.Command {
@@ -20,7 +20,7 @@ that loses its disk later waits for its cluster instead of starting another.`,
 		Example: `  sudo -u ledgerline ledgerline init /var/lib/ledgerline`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := folder.Init(args[0]); err != nil {
+			if err := datadir.Init(args[0]); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The cluster will be bootstrapped once all its founders are up.")

@@ -14,16 +14,16 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/ledgerline/ledgerline/internal/affinity"
-	"github.com/ledgerline/ledgerline/internal/bell"
-	"github.com/ledgerline/ledgerline/internal/budget"
-	"github.com/ledgerline/ledgerline/internal/marker"
 	"github.com/ledgerline/ledgerline/internal/node"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
+	"github.com/ledgerline/ledgerline/internal/sys/futex"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
 func nodeCommand() *cobra.Command {
 	var (
-		cfg      = node.Config{MemoryBytes: budget.DefaultMemory()}
+		cfg      = node.Config{MemoryBytes: memory.DefaultMemory()}
 		file     string
 		cores    int
 		cpus     []int
@@ -112,9 +112,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 
 // tuneRuntime fits the Go runtime to a node that has the process to itself.
 func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
-	runtime.GOMAXPROCS(bell.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
-	touchPages := budget.UseHugePages(cfg.MemoryBytes)
-	budget.PaceCollector(cfg.MemoryBytes)
+	runtime.GOMAXPROCS(futex.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
+	touchPages := memory.UseHugePages(cfg.MemoryBytes)
+	memory.PaceCollector(cfg.MemoryBytes)
 	go touchPages(ctx) // It ends with the process.
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 const (

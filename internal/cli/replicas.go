@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/progress"
-	"github.com/ledgerline/ledgerline/internal/topology"
-	"github.com/ledgerline/ledgerline/internal/verify"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard/verify"
 )
 
 func replicasCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/describe"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 )
 
 // maxTroubled bounds the shards that status lists unasked.

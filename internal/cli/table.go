@@ -8,7 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/describe"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 )
 
 func tableCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/progress"
-	"github.com/ledgerline/ledgerline/internal/verify"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
+	"github.com/ledgerline/ledgerline/internal/shard/verify"
 	"github.com/ledgerline/ledgerline/record"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/internal/version"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 func versionCommand() *cobra.Command {

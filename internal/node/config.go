@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ledgerline/ledgerline/internal/budget"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
 // Config says who a node is, where it lives and what it may use.
@@ -75,8 +75,8 @@ func (c *Config) check() error {
 		return errors.New("a node needs a folder: give --dir")
 	case c.Lanes < 1:
 		return errors.New("--lanes must be at least 1")
-	case c.MemoryBytes < budget.MinMemory:
-		return fmt.Errorf("--memory must be at least %d MiB", budget.MinMemory>>20)
+	case c.MemoryBytes < memory.MinMemory:
+		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
 	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}

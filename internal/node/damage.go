@@ -6,9 +6,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/host"
-	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
-	"github.com/ledgerline/ledgerline/internal/raftlog"
+	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
 // Repairable reports whether an error that stopped a node is damage that its next start will repair.

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/bootstrap"
-	"github.com/ledgerline/ledgerline/internal/rpc"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/node/bootstrap"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 		if err == nil {
 			return place, nil
 		}
-		if refusal := rpc.FromStatus(err); refusal != nil {
+		if refusal := grpcutil.FromStatus(err); refusal != nil {
 			if err = refusal; refusal.Code == api.Error_FORBIDDEN || refusal.Code == api.Error_INVALID {
 				return nil, fmt.Errorf("the cluster refuses this node: %w", refusal)
 			}

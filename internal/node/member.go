@@ -15,21 +15,21 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/agent"
-	"github.com/ledgerline/ledgerline/internal/base"
-	"github.com/ledgerline/ledgerline/internal/budget"
-	"github.com/ledgerline/ledgerline/internal/catalog"
-	"github.com/ledgerline/ledgerline/internal/console"
-	"github.com/ledgerline/ledgerline/internal/host"
-	"github.com/ledgerline/ledgerline/internal/index"
-	"github.com/ledgerline/ledgerline/internal/kv"
-	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
-	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/raftlog"
-	"github.com/ledgerline/ledgerline/internal/replica"
-	"github.com/ledgerline/ledgerline/internal/server"
+	"github.com/ledgerline/ledgerline/internal/frontend"
+	"github.com/ledgerline/ledgerline/internal/frontend/console"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/shard/base"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog/agent"
+	"github.com/ledgerline/ledgerline/internal/shard/index"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	retain := cmp.Or(n.LogRetainBytes, budget.Log(n.MemoryBytes))
+	retain := cmp.Or(n.LogRetainBytes, memory.Log(n.MemoryBytes))
 	logs, err := raftlog.Open(raftlog.Config{
 		FS: n.space.FS(), Dir: n.folder.LogDir(), RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.folder.Blank(),
 	})
@@ -49,7 +49,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
 		FS: n.space.FS(), Disk: n.space, Dir: n.folder.DataDir(), DamagedDir: n.folder.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
-		MemoryBytes: budget.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
+		MemoryBytes: memory.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	requests := metrics.NewRequests()
-	var disk budget.Disk
+	var disk memory.Disk
 	var h *host.Host
 	h = host.New(host.Config{
 		Address: self.Node.Address, Marker: n.marker, Superseded: func(by string) { end(superseded{self, by, n.dialer}) },
@@ -115,7 +115,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Certs: n.certs, Audit: n.audit}))
 	pages.Handle("GET /", console.Handler())
-	n.server.Attach(server.Backend{Damage: h.Damage, Host: h, Client: c, Requests: requests, Pages: pages})
+	n.server.Attach(frontend.Backend{Damage: h.Damage, Host: h, Client: c, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)
 
 	// The host outlives the context: it has to hand over, and to finish the last calls.
@@ -190,7 +190,7 @@ func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state [
 	return nil
 }
 
-func (n *node) cacheBytes() int { return budget.Cache(n.MemoryBytes, n.replicas.Load()) }
+func (n *node) cacheBytes() int { return memory.Cache(n.MemoryBytes, n.replicas.Load()) }
 
 func (n *node) countReplicas(whole *api.Delta) {
 	var count int64

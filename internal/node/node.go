@@ -17,14 +17,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/audit"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/diskspace"
-	"github.com/ledgerline/ledgerline/internal/folder"
-	"github.com/ledgerline/ledgerline/internal/marker"
-	"github.com/ledgerline/ledgerline/internal/server"
-	"github.com/ledgerline/ledgerline/internal/transport"
-	"github.com/ledgerline/ledgerline/internal/version"
+	"github.com/ledgerline/ledgerline/internal/frontend"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/storage/diskspace"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -37,12 +37,12 @@ var errReplaced = errors.New("this store has been replaced")
 // node is one run of one store.
 type node struct {
 	Config
-	folder    *folder.Folder
+	folder    *datadir.Folder
 	marker    *marker.Marker
 	space     *diskspace.Monitor
 	dialer    *transport.Dialer
 	transport *transport.Transport
-	server    *server.Server
+	server    *frontend.Server
 	audit     *audit.Log
 	// certs is nil without TLS.
 	certs *certs.Credentials
@@ -75,7 +75,7 @@ func Run(ctx context.Context, cfg Config) error {
 func runStore(ctx context.Context, cfg Config) error {
 	// This comes first, to make room on a disk that has none.
 	space := diskspace.Open(diskspace.Config{FS: cfg.FS, Dir: cfg.Dir, ReserveBytes: cfg.DiskReserveBytes, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log})
-	f, err := folder.Open(cfg.Dir, cfg.Name)
+	f, err := datadir.Open(cfg.Dir, cfg.Name)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func runStore(ctx context.Context, cfg Config) error {
 }
 
 // openMarker falls back on a marker that lasts only as long as the process.
-func openMarker(cfg Config, f *folder.Folder) (mark *marker.Marker, release func()) {
+func openMarker(cfg Config, f *datadir.Folder) (mark *marker.Marker, release func()) {
 	mark, release, err := marker.Open(cfg.RunDir, cfg.Dir)
 	if err != nil {
 		cfg.Log.Warn("there is no marker in memory, so after each restart this node will need to hear from its peers; see --run-dir", "reason", err)
@@ -130,7 +130,7 @@ func (n *node) run(ctx context.Context) error {
 	n.dialer = &transport.Dialer{Proxy: n.PeerProxy, TLS: dialling}
 	n.transport, err = transport.New(&wire.Identity{
 		Cluster:  n.folder.Cluster,
-		Run:      folder.RandomID(),
+		Run:      datadir.RandomID(),
 		Founders: slices.Sorted(slices.Values(n.Peers)),
 		Node: &api.Node{
 			Id: n.folder.Node, Name: n.Name, Store: n.folder.Store, Zone: n.Zone,
@@ -143,7 +143,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.transport.Close()
-	n.server = server.New(server.Config{Transport: n.transport, Dialer: n.dialer, TLS: serving, Certs: n.certs, Dir: n.Dir, AuditLog: n.audit, Log: n.Log})
+	n.server = frontend.New(frontend.Config{Transport: n.transport, Dialer: n.dialer, TLS: serving, Certs: n.certs, Dir: n.Dir, AuditLog: n.audit, Log: n.Log})
 	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))
 
 	defer n.startSecurity()()

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/audit"
-	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 )
 
 // loadCertificates returns the settings for TLS, or nil for a node without it.

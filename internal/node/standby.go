@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/ledgerline/ledgerline/internal/transport"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 

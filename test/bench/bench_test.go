@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/bench/report"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 const small = " --seed 7 --accounts 200 --orders 1000 --merchants 20 --rate 200 --duration 2s --warmup 0s --timeout 30s" +

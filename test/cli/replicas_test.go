@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/kv/pebblekv"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 )
 
 // eventually runs a command until it succeeds with an output that matches, and returns the pattern's last group.

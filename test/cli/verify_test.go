@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/quillmart"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 // Records from this id on are written all the time, and those below only to plant drift.

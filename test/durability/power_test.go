@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/node"
 )
 

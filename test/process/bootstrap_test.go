@@ -9,8 +9,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // grown starts a cluster that had its first node for its only founder, and fills it.

@@ -16,10 +16,10 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func startApart(t *testing.T) (s *secured, revoke func(node int, serial string) 
 
 type greeting interface {
 	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
 
 // openFramed exchanges greetings with a node.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
 // patience is generous: these tests judge what happens, not how fast.

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 // with returns a node's argv with more flags, which take precedence.

@@ -18,11 +18,11 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -72,7 +72,7 @@ func (s *secured) http(config *tls.Config, node int, call, body string, header .
 }
 
 func (s *secured) grpc(t *testing.T, config *tls.Config) *grpc.ClientConn {
-	conn, err := grpc.NewClient(s.Addresses()[0], grpc.WithTransportCredentials(rpc.Credentials(config)))
+	conn, err := grpc.NewClient(s.Addresses()[0], grpc.WithTransportCredentials(grpcutil.Credentials(config)))
 	must(t, err)
 	t.Cleanup(func() { must(t, conn.Close()) })
 	return conn
@@ -80,7 +80,7 @@ func (s *secured) grpc(t *testing.T, config *tls.Config) *grpc.ClientConn {
 
 func want(t *testing.T, what string, err, kind error) {
 	t.Helper()
-	if e := rpc.FromStatus(err); e != nil {
+	if e := grpcutil.FromStatus(err); e != nil {
 		err = e
 	}
 	if !errors.Is(err, kind) {
@@ -182,7 +182,7 @@ func (s *secured) strangers(t *testing.T) {
 	forged := s.TLS()
 	forged.GetClientCertificate = foreign.GetClientCertificate
 	for name, config := range map[string]*tls.Config{"no TLS": nil, "another CA": foreign, "a certificate from another CA": forged} {
-		if _, err := wire.NewPeerClient(s.grpc(t, config)).Identify(ctx, &emptypb.Empty{}); err == nil || rpc.FromStatus(err) != nil {
+		if _, err := wire.NewPeerClient(s.grpc(t, config)).Identify(ctx, &emptypb.Empty{}); err == nil || grpcutil.FromStatus(err) != nil {
 			t.Errorf("with %s, the handshake did not fail: %v", name, err)
 		}
 		if err := s.greet(t, config, s.keys["*:admin"]); err == nil || errors.As(err, new(*api.Error)) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/version"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 func TestTheFormatRisesWithTheLastNodeAndShutsOlderProgramsOut(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	gocql "github.com/apache/cassandra-gocql-driver/v2"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/quillmart"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 // Cassandra reports no lag, so its pages may lack as much as a healthy Ledgerline's.

@@ -12,7 +12,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 )
 
 // Longer waits are drawn at the top edge.

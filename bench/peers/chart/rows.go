@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 )
 
 // The columns. The p99s are in milliseconds, and 60000 stands for errors.

@@ -14,7 +14,7 @@ import (
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 
-	"github.com/ledgerline/ledgerline/internal/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 )
 
 const machinesNote = "\none-core virtual machines, on a tunnelled network with 1 to 2 ms a round trip"

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/quillmart"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 const uniqueViolation = "23505"

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/kv"
-	"github.com/ledgerline/ledgerline/internal/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 

@@ -1,4 +1,4 @@
-"""Merging of commit tokens, whose format internal/token defines."""
+"""Merging of commit tokens, whose format internal/meta/token defines."""
 
 import base64
 from collections.abc import Iterator

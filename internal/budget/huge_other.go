@@ -1,8 +1,0 @@
-//go:build !linux
-
-package budget
-
-type hugePages struct{}
-
-func reserveHugePages(int64) hugePages { return hugePages{} }
-func (hugePages) touch(int64)          {}

@@ -1,0 +1,131 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// table is a cluster with one table, whose key is id.
+type table struct {
+	mu      sync.Mutex
+	records map[int64]record.Doc
+	writes  int
+	// refuse, unless nil, may fail a write.
+	refuse func(id int64, req *api.WriteRequest) error
+}
+
+func (t *table) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	value, _ := record.Doc(req.Fields).Get("id")
+	id, _ := value.Int()
+	if t.refuse != nil {
+		if err := t.refuse(id, req); err != nil {
+			return nil, err
+		}
+	}
+	if t.records == nil {
+		t.records = map[int64]record.Doc{}
+	}
+	t.records[id] = req.Fields
+	t.writes++
+	return &api.WriteReply{}, nil
+}
+
+// Scan expects ids from 0 up, and gives one in each page.
+func (t *table) Scan(_ context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	reply := &api.ScanReply{Records: [][]byte{t.records[int64(len(req.Cursor))]}}
+	if len(req.Cursor)+1 < len(t.records) {
+		reply.Cursor = append(req.Cursor, 0)
+	}
+	return reply, nil
+}
+
+func (t *table) load(ctx context.Context, text string, from Position) (at Position, refused []int64, err error) {
+	at, err = Import{
+		Cluster: t, Table: &api.Table{Name: "t", Key: []string{"id"}},
+		Refused: func(line int64, _ error) { refused = append(refused, line) },
+		Reached: func(Position) {},
+	}.Run(ctx, strings.NewReader(text[from.Offset:]), from)
+	return at, refused, err
+}
+
+func TestBadLinesCostOnlyThemselves(t *testing.T) {
+	into := &table{refuse: func(id int64, _ *api.WriteRequest) error {
+		if id == 9 {
+			return client.ErrDuplicate
+		}
+		return nil
+	}}
+	text := "\ufeff" + strings.Join([]string{
+		`{"id":0,"price":19.90}`,
+		`{"id":1,`,
+		``,
+		`{"name":"no key"}`,
+		`{"id":9}`,
+		`{"id":8,"long":"` + strings.Repeat("x", 2*maxLineBytes) + `"}`,
+		`{"id":1,"first":true}` + "\r",
+		`{"id":1,"last":true}`,
+	}, "\n")
+	at, refused, err := into.load(t.Context(), text, Position{})
+	if want := (Position{Offset: int64(len(text)), Lines: 8, Imported: 3, Refused: 4}); err != nil || at != want {
+		t.Fatalf("ended at %+v with %v, want %+v", at, err, want)
+	}
+	if want := []int64{2, 4, 5, 6}; !slices.Equal(refused, want) {
+		t.Errorf("refused lines %v, want %v", refused, want)
+	}
+	var out bytes.Buffer
+	if err := Export(t.Context(), into, "t", &out, func(int64) {}); err != nil {
+		t.Fatal(err)
+	}
+	if want := `{"id":0,"price":19.90}` + "\n" + `{"id":1,"last":true}` + "\n"; out.String() != want {
+		t.Errorf("exported %s", &out)
+	}
+}
+
+func TestImportResumes(t *testing.T) {
+	const lines = 3 * batchLines
+	var text strings.Builder
+	for id := range lines {
+		fmt.Fprintf(&text, `{"id": %d}`+"\n", id)
+	}
+	into := &table{refuse: func(id int64, _ *api.WriteRequest) error {
+		if id == lines-1 {
+			return client.ErrForbidden
+		}
+		return nil
+	}}
+	at, _, err := into.load(t.Context(), text.String(), Position{})
+	if !errors.Is(err, client.ErrForbidden) || at.Lines != 2*batchLines {
+		t.Fatalf("stopped at %+v with %v", at, err)
+	}
+	into.refuse = nil
+	at, _, err = into.load(t.Context(), text.String(), at)
+	if err != nil || at.Imported != lines || len(into.records) != lines || into.writes > lines+batchLines {
+		t.Fatalf("ended at %+v with %v, after %d writes of %d records", at, err, into.writes, len(into.records))
+	}
+}
+
+func TestImportKeepsAnIDOnlyWhileItsOutcomeIsUnknown(t *testing.T) {
+	var tries []*api.WriteRequest
+	into := &table{refuse: func(_ int64, req *api.WriteRequest) error {
+		tries = append(tries, req.CloneVT())
+		return []error{client.ErrOutcomeUnknown, client.ErrOverloaded, nil}[len(tries)-1]
+	}}
+	if _, _, err := into.load(t.Context(), `{"id": 1}`, Position{}); err != nil {
+		t.Fatal(err)
+	}
+	if !tries[1].Retry || !bytes.Equal(tries[1].RequestId, tries[0].RequestId) || tries[2].Retry || bytes.Equal(tries[2].RequestId, tries[0].RequestId) {
+		t.Errorf("the tries were %v", tries)
+	}
+}

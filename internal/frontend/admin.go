@@ -1,0 +1,117 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/shard/verify"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// catalogTimeout outlasts a failover of the catalog.
+	catalogTimeout = 3 * time.Second
+	alterTimeout   = time.Minute
+	// statusTimeout is how long Status waits for the catalog before it asks the nodes.
+	statusTimeout = 1500 * time.Millisecond
+)
+
+// admin serves api.Admin.
+type admin struct {
+	api.UnsafeAdminServer
+	*Server
+}
+
+func (a admin) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Delta, error) {
+	b, rights, err := a.authorize(ctx, auth.AllTables, api.Grant_NONE)
+	if err != nil {
+		return nil, err
+	}
+	view := b.Host.View()
+	delta := &api.Delta{Cluster: view.Cluster, Since: req.Since, Version: req.Since}
+	if req.Fresh {
+		reply, err := a.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: req}})
+		if err != nil {
+			return nil, err
+		}
+		delta = cmp.Or(reply.GetDelta(), delta)
+	} else if view.Version > req.Since {
+		delta = view.Whole()
+	}
+	return rights.Redact(view, delta), nil
+}
+
+func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
+	if _, _, err := a.authorize(ctx, auth.Altered(req), api.Grant_ADMIN); err != nil {
+		return nil, err
+	}
+	for req.RequestId == 0 {
+		req.RequestId = rand.Uint64()
+	}
+	reply, err := a.askCatalog(ctx, alterTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}})
+	// The call may have reached a leader that logged it, before one that refused.
+	if e, ok := errors.AsType[*api.Error](err); ok && e.Code == api.Error_UNAVAILABLE {
+		err = api.AlterUnknown(e)
+	}
+	return reply.GetAlter(), err
+}
+
+func (a admin) IndexStatus(ctx context.Context, req *api.IndexName) (*api.IndexStatusReply, error) {
+	if _, _, err := a.authorize(ctx, req.Table, api.Grant_READ); err != nil {
+		return nil, err
+	}
+	reply, err := a.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_IndexStatus{IndexStatus: req}})
+	return reply.GetIndexStatus(), err
+}
+
+func (a admin) Verify(ctx context.Context, req *api.VerifyRequest) (*api.VerifyReply, error) {
+	b, _, err := a.authorize(ctx, req.Table, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	return verify.Step(ctx, b.Host, req)
+}
+
+func (a admin) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusReply, error) {
+	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_READ)
+	if err != nil {
+		return nil, err
+	}
+	if status, err := a.catalogStatus(ctx); err == nil {
+		return status, nil
+	}
+	return a.surveyStatus(ctx, b.Host.View()), nil
+}
+
+func (s *Server) catalogStatus(ctx context.Context) (*api.StatusReply, error) {
+	reply, err := s.askCatalog(ctx, statusTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}})
+	return reply.GetStatus(), err
+}
+
+// askCatalog calls the catalog's leader. It gives up a little before the caller
+// does, so that the caller hears why.
+func (s *Server) askCatalog(ctx context.Context, timeout time.Duration, req *wire.CatalogRequest) (*wire.CatalogReply, error) {
+	b, err := s.attached()
+	if err != nil {
+		return nil, err
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = max(min(timeout, time.Until(deadline)*9/10), time.Millisecond)
+	}
+	replies := make(chan *wire.Reply, 1)
+	b.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: req}}, timeout, func(r *wire.Reply) { replies <- r })
+	select {
+	case reply := <-replies:
+		if reply.Error != nil {
+			return nil, reply.Error
+		}
+		return reply.GetCatalog(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,239 @@
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Revocations pass from node to node and not through the catalog, because a stolen certificate works
+// while the catalog is down. The node that is told tells all others. For those that it misses, each node
+// swaps lists with a few others when it starts, and with one every so often.
+
+const (
+	reloadInterval   = time.Second
+	exchangeInterval = 5 * time.Second
+	exchangesAtStart = 4
+)
+
+// Revoke gives a revocation list to every node that answers.
+func (a admin) Revoke(ctx context.Context, req *api.RevocationLists) (*api.RevokeReply, error) {
+	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.learn(ctx, req.Pem); err != nil {
+		return nil, err
+	}
+	nodes := a.others(b)
+	// The caller's own connection may be among those that end now.
+	told := a.exchange(context.WithoutCancel(ctx), nodes)
+	return &api.RevokeReply{NodesTold: uint32(len(told)) + 1, Unreached: unreached(nodes, told)}, nil
+}
+
+func (p peer) ExchangeRevocations(ctx context.Context, theirs *api.RevocationLists) (*api.RevocationLists, error) {
+	if err := p.learn(ctx, theirs.Pem); err != nil {
+		return nil, err
+	}
+	return &api.RevocationLists{Pem: p.Certs.Lists()}, nil
+}
+
+// exchange swaps revocation lists with nodes, and returns those that now have ours on their disks.
+func (s *Server) exchange(ctx context.Context, nodes []*api.Node) map[uint32]struct{} {
+	return survey(ctx, s, nodes, func(ctx context.Context, node *api.Node, peer wire.PeerClient) (struct{}, bool) {
+		theirs, err := peer.ExchangeRevocations(ctx, &api.RevocationLists{Pem: s.Certs.Lists()})
+		if err != nil {
+			return struct{}{}, false
+		}
+		// They hold in memory whatever the disk says, and WatchCertificates saves them later.
+		news, _ := s.Certs.Learn(theirs.Pem)
+		_ = s.noteRevoked(&api.AuditEntry{Caller: "node " + node.Name}, news)
+		return struct{}{}, true
+	})
+}
+
+// learn takes in the revocation lists that a caller brings.
+func (s *Server) learn(ctx context.Context, lists []byte) error {
+	if s.Certs == nil {
+		return api.Errorf(api.Error_INVALID, "this cluster has no certificates")
+	}
+	news, err := s.Certs.Learn(lists)
+	if err != nil {
+		return api.Errorf(api.Error_INVALID, "%v", err)
+	}
+	if err := s.noteRevoked(s.entry(ctx, "", ""), news); err != nil {
+		return api.Errorf(api.Error_UNAVAILABLE, "this node could not save the revocations: %v", err)
+	}
+	return nil
+}
+
+// noteRevoked records who brought news, if there is any, and makes sure that all revocations are on disk.
+func (s *Server) noteRevoked(by *api.AuditEntry, serials []string) error {
+	if len(serials) > 0 {
+		by.Action, by.Detail = "revoke_certificate", strings.Join(serials, " ")
+		s.AuditLog.Note(audit.Cluster, by)
+	}
+	return s.Certs.Save(s.Dir)
+}
+
+func (s *Server) others(b *Backend) []*api.Node {
+	self := s.Transport.Identity().Node.Id
+	return slices.DeleteFunc(b.Host.View().Nodes(), func(n *api.Node) bool { return n.Id == self || n.State == api.Node_REPLACED })
+}
+
+// ShareRevocations keeps this node's revocations as complete as its peers', from Attach until the context ends.
+func (s *Server) ShareRevocations(ctx context.Context) {
+	select {
+	case <-s.hasBackend:
+	case <-ctx.Done():
+		return
+	}
+	withSome := func(count int) {
+		nodes := s.others(s.backend.Load())
+		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		s.exchange(ctx, nodes[:min(count, len(nodes))])
+	}
+	withSome(exchangesAtStart)
+	close(s.askedPeers)
+	every(ctx, exchangeInterval, func() { withSome(1) })
+}
+
+// WatchCertificates takes up what is put in the folder of certificates, until the context ends.
+func (s *Server) WatchCertificates(ctx context.Context) {
+	const by = "the folder of certificates"
+	var last, logged string
+	every(ctx, reloadInterval, func() {
+		news, listErr := s.Certs.ReloadLists()
+		saveErr := s.noteRevoked(&api.AuditEntry{Caller: by}, news)
+		changed, ownErr := s.Certs.ReloadOwn()
+		if changed {
+			s.Log.Info("now using a new certificate", "serial", certs.Serial(s.Certs.Own()), "expires", s.Certs.Own().NotAfter)
+			s.AuditLog.Note(audit.Cluster, &api.AuditEntry{Caller: by, Action: "load_certificate", Detail: certs.Describe(s.Certs.Own())})
+		}
+		var trouble string
+		if err := errors.Join(listErr, saveErr, ownErr); err != nil {
+			trouble = err.Error()
+		}
+		// Files that are being copied do not match for a moment, so trouble counts when it is seen twice.
+		if trouble == last && trouble != logged {
+			logged = trouble
+			if trouble != "" {
+				s.Log.Warn("the node keeps the certificate and the revocations that it has", "error", trouble)
+			}
+		}
+		last = trouble
+	})
+}
+
+func every(ctx context.Context, interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			do()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// checkCertificate refuses a caller whose certificate has stopped counting since its handshake.
+func (s *Server) checkCertificate(ctx context.Context) *api.Error {
+	cert := originOf(ctx).certificate
+	if cert == nil || s.Certs == nil {
+		return nil
+	}
+	switch err := s.Certs.Check(cert); {
+	case err == nil:
+		return nil
+	case certs.RoleIn(cert) == certs.Node:
+		// As a rule it has a new one by now, and the client that it calls for is not to blame.
+		return api.Errorf(api.Error_UNAVAILABLE, "%v; connect again", err)
+	default:
+		return api.Errorf(api.Error_UNAUTHENTICATED, "%v", err)
+	}
+}
+
+// awaitRevocations holds the bearer of a certificate until a node that has just started has asked its peers,
+// which takes surveyTimeout at most. Each restart would otherwise be a chance for one revoked meanwhile.
+func (s *Server) awaitRevocations(ctx context.Context) *api.Error {
+	if originOf(ctx).certificate == nil || s.Certs == nil {
+		return nil
+	}
+	select {
+	case <-s.askedPeers:
+		return nil
+	case <-ctx.Done():
+		return api.Errorf(api.Error_UNAVAILABLE, "this node is starting; ask again")
+	}
+}
+
+// watchedTLS is TLS for the gRPC port. It notes refused certificates, and closes a connection when its certificate is revoked.
+type watchedTLS struct {
+	credentials.TransportCredentials
+	s *Server
+}
+
+func (s *Server) grpcCredentials() credentials.TransportCredentials {
+	return watchedTLS{grpcutil.Credentials(s.TLS), s}
+}
+
+func (w watchedTLS) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := w.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		w.s.refuseHandshake(raw.RemoteAddr(), err)
+		return nil, nil, err
+	}
+	if secured, ok := info.(credentials.TLSInfo); ok {
+		conn = watchedConn{conn, certs.Recheck(w.s.TLS, secured.State, func(error) { _ = raw.Close() })}
+	}
+	return conn, info, nil
+}
+
+type watchedConn struct {
+	net.Conn
+	stop func()
+}
+
+func (c watchedConn) Close() error {
+	c.stop()
+	return c.Conn.Close()
+}
+
+// watchHTTP returns a hook that does the same for the HTTP port.
+func (s *Server) watchHTTP() func(net.Conn, http.ConnState) {
+	var watched sync.Map // a connection to the function that stops its watch
+	return func(conn net.Conn, state http.ConnState) {
+		secured, ok := conn.(*tls.Conn)
+		if !ok {
+			return
+		}
+		stop, watching := watched.Load(conn)
+		switch {
+		case state == http.StateActive && !watching:
+			watched.Store(conn, certs.Recheck(s.TLS, secured.ConnectionState(), func(error) { _ = secured.NetConn().Close() }))
+		case state == http.StateClosed && watching:
+			watched.Delete(conn)
+			stop.(func())()
+		case state == http.StateClosed:
+			s.refuseHandshake(conn.RemoteAddr(), secured.Handshake()) // It returns how the handshake ended.
+		}
+	}
+}

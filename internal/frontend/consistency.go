@@ -1,0 +1,38 @@
+package frontend
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// checkTimeout outlasts a leader's wait for checksums.
+const checkTimeout = 50 * time.Second
+
+// CheckReplicas is for the cluster's operators: it takes any shard, and its cursors are made of keys.
+func (a admin) CheckReplicas(ctx context.Context, req *api.CheckReplicasRequest) (*api.CheckReplicasReply, error) {
+	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	gone := api.Errorf(api.Error_NOT_FOUND, "there is no shard %d", req.Shard)
+	if b.Host.View().Shard(req.Shard) == nil {
+		return nil, gone
+	}
+	replies := make(chan *wire.Reply, 1)
+	b.Host.Call(req.Shard, &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: req}}, checkTimeout, func(r *wire.Reply) { replies <- r })
+	select {
+	case reply := <-replies:
+		if reply.Error.GetCode() == api.Error_SHARD_GONE {
+			return nil, gone
+		} else if reply.Error != nil {
+			return nil, reply.Error
+		}
+		return reply.GetCheckReplicas(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,140 @@
+package console
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// cluster makes up a status with one node down, a hot value and a build.
+func cluster(nodes int) describe.Status {
+	status := describe.Status{Cluster: "00c0ffee00c0ffee", CatalogUp: true, Problems: []string{"Down: node <b>n2</b>. See `ledgerline status`."}}
+	for i := range nodes {
+		status.Nodes = append(status.Nodes, describe.Node{
+			ID: uint32(i + 1), Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint("zone-", i%3), State: "active", Up: i != 1, Replicas: 2, Leaders: 1,
+			Traffic: describe.Traffic{Reads: describe.Rate{PerSecond: float64(i * 7919 % 300), P99MS: new(1.5)}},
+		})
+	}
+	status.Traffic.Reads = describe.Rate{PerSecond: 80000, P99MS: new(2.5)}
+	addShards := func(count int, kind, table, index string) {
+		for range count {
+			id := len(status.Shards)
+			s := describe.Shard{ID: uint32(id + 1), Kind: kind, Table: table, Index: index}
+			for i := range 3 {
+				n := status.Nodes[(3*id+i)%nodes]
+				if s.Nodes = append(s.Nodes, n.ID); n.Up {
+					s.Leader, s.HealthyReplicas = n.ID, s.HealthyReplicas+1
+				}
+			}
+			status.Shards = append(status.Shards, s)
+		}
+	}
+	addShards(1, "catalog", "", "")
+	addShards(270, "base", "orders", "")
+	addShards(64, "index", "orders", "by_merchant")
+	addShards(32, "index", "orders", "by_status")
+	status.Indexes = []describe.Index{{
+		Table: "orders", Name: "by_merchant", Definition: describe.Definition{Partition: []string{"merchant"}}, State: "ready", LagMS: new(uint32(12)),
+		Spreads: []describe.Spread{{Match: record.Doc(nil).With("merchant", record.Int(1)), Width: 8}},
+	}, {
+		Table: "orders", Name: "by_status", Definition: describe.Definition{Partition: []string{"status"}}, State: "building", Progress: 0.42, RowsTotal: 6e9,
+	}}
+	return status
+}
+
+// render returns the page as a browser has it once its script has run. With
+// LEDGERLINE_SCREENSHOTS set to a folder, it also leaves a picture there.
+func render(t *testing.T, api http.Handler, link url.Values) string {
+	t.Helper()
+	browser, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium")
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", Handler())
+	mux.Handle("/v1/", api)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	args := []string{
+		"--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--user-data-dir=" + t.TempDir(),
+		"--window-size=1280,1150", "--virtual-time-budget=4000", "--dump-dom", server.URL + "/#" + link.Encode(),
+	}
+	if dir := os.Getenv("LEDGERLINE_SCREENSHOTS"); dir != "" {
+		args = append(args, "--screenshot="+filepath.Join(dir, t.Name()+".png"))
+	}
+	page, err := exec.CommandContext(t.Context(), browser, args...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(page)
+}
+
+func answering(t *testing.T, status describe.Status) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		if err := json.MarshalWrite(w, status); err != nil {
+			t.Log(err) // The browser may leave in the middle.
+		}
+	})
+	return mux
+}
+
+func expect(t *testing.T, page string, parts ...string) {
+	t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(page, part) {
+			t.Errorf("the page lacks %q", part)
+		}
+	}
+}
+
+func TestShowsTheClusterAndRunsAQuery(t *testing.T) {
+	const match = `{"merchant": 12345678901234567890123}`
+	api := answering(t, cluster(9))
+	api.HandleFunc("POST /v1/tables/orders/indexes/by_merchant/query", func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), match) {
+			t.Errorf("the query was %s", body)
+		}
+		fmt.Fprint(w, `{"rows": [{"record": {"id": 98765432109876543210987, "note": "<img src=x>"}}], "lag_ms": 7}`)
+	})
+	page := render(t, api, url.Values{"node": {"n3"}, "index": {"orders/by_merchant"}, "match": {match}})
+	expect(t, page, "8 of 9 up", "80,000", "lag 12 ms", "42% of 6B", "merchant = 1 over 8 shards", "<code>ledgerline status</code>",
+		">n3 · leads 1 of its 2 shards", "<td>98765432109876543210987</td>", "&lt;img src=x&gt;", "&lt;b&gt;n2")
+}
+
+func TestListsWhatMadeABuildFail(t *testing.T) {
+	status, key := cluster(9), func(id int64) record.Doc { return record.Doc(nil).With("id", record.Int(id)) }
+	for i := range status.Indexes {
+		status.Indexes[i].State, status.Indexes[i].Failure = "failed", "change or delete them"
+	}
+	status.Indexes[0].Unindexable = []describe.Unindexable{{Key: key(1), Reason: "a list cannot be part of a key"}}
+	status.Indexes[1].Duplicates = []describe.Duplicate{{Match: record.Doc(nil).With("status", record.Int(7)), Keys: []record.Doc{key(2), key(3)}}}
+	expect(t, render(t, answering(t, status), nil), "id = 1: a list cannot be part of a key", "status = 7: id = 2; id = 3")
+}
+
+func TestDrawsNineHundredNodesAsSquares(t *testing.T) {
+	page := render(t, answering(t, cluster(900)), nil)
+	expect(t, page, "899 of 900 up", `class="dense"`)
+	if good, bad := strings.Count(page, `"node good"`), strings.Count(page, `"node bad"`); good != 899 || bad != 1 {
+		t.Errorf("%d nodes are drawn as up, and %d as down", good, bad)
+	}
+}
+
+func TestSaysWhenTheNodeCannotAnswer(t *testing.T) {
+	page := render(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error": {"code": "unavailable", "message": "this node is starting"}}`, http.StatusServiceUnavailable)
+	}), nil)
+	expect(t, page, "No answer", "this node is starting")
+}

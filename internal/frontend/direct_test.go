@@ -1,0 +1,264 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// heldHost keeps requests until the test answers them.
+type heldHost struct {
+	Host
+	mu   sync.Mutex
+	held []func(*wire.Reply)
+	// leaderless makes the node's own calls fail.
+	leaderless bool
+}
+
+func (h *heldHost) Call(_ uint32, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+	if h.leaderless {
+		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "no leader")})
+	} else {
+		done(&wire.Reply{})
+	}
+}
+
+func (*heldHost) Started() bool { return true }
+
+func (*heldHost) View() *topology.View { return &topology.View{Cluster: 7, Version: 1} }
+
+func (h *heldHost) Submit(_ uint32, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.held = append(h.held, respond)
+}
+
+func (h *heldHost) answerAll(record []byte) {
+	h.answerAllWith(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: record}}})
+}
+
+func (h *heldHost) answerAllWith(reply *wire.Reply) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, respond := range h.held {
+		respond(reply)
+	}
+	h.held = nil
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// listenAndServe returns a server, and its addresses for gRPC and for HTTP.
+func listenAndServe(t *testing.T) (*Server, [2]string) {
+	log := slog.New(slog.DiscardHandler)
+	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log)
+	must(t, err)
+	s := New(Config{Transport: links, Log: log})
+	var listeners [2]net.Listener
+	for i := range listeners {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		listeners[i] = l
+	}
+	served := make(chan error)
+	go func() { served <- s.Serve(listeners[0], listeners[1]) }()
+	t.Cleanup(func() {
+		s.Stop(context.Background())
+		must(t, <-served)
+	})
+	return s, [2]string{listeners[0].Addr().String(), listeners[1].Addr().String()}
+}
+
+func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
+	s, addresses := listenAndServe(t)
+	conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(grpcutil.Credentials(nil)),
+		grpc.WithStaticStreamWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpcutil.Codec{})))
+	must(t, err)
+	t.Cleanup(func() { must(t, conn.Close()) })
+	return s, conn
+}
+
+func openDirect(t *testing.T, header ...string) (*heldHost, api.Records_DirectClient) {
+	s, conn := startServer(t)
+	host := &heldHost{}
+	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), header...), time.Minute)
+	t.Cleanup(cancel)
+	stream, err := api.NewRecordsClient(conn).Direct(ctx)
+	must(t, err)
+	return host, stream
+}
+
+// ask sends some gets and then a ping, and returns the replies that precede the ping's.
+func ask(t *testing.T, stream api.Records_DirectClient, gets int, others ...*api.DirectRequest) (replies []*api.DirectReply) {
+	const ping = 1 << 40
+	batch := &api.DirectRequests{}
+	for id := range gets {
+		batch.Requests = append(batch.Requests, &api.DirectRequest{Id: uint64(id), Shard: 2, Get: &api.GetRequest{}})
+	}
+	batch.Requests = append(append(batch.Requests, others...), &api.DirectRequest{Id: ping})
+	must(t, stream.Send(batch))
+	for len(replies) == 0 || replies[len(replies)-1].Id != ping {
+		in, err := stream.Recv()
+		must(t, err)
+		replies = append(replies, in.Replies...)
+	}
+	return replies[:len(replies)-1]
+}
+
+func wantCode(t *testing.T, err error, code api.Error_Code) {
+	t.Helper()
+	if got := grpcutil.FromStatus(err); got.GetCode() != code {
+		t.Errorf("got %v, want %s", err, code.Name())
+	}
+}
+
+func TestAFullStreamRefusesRequestsButAnswersPings(t *testing.T) {
+	host, stream := openDirect(t)
+	refused := ask(t, stream, maxInFlight+3)
+	if len(refused) != 3 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
+		t.Fatalf("got %v", refused)
+	}
+	host.answerAll(nil)
+	if replies := ask(t, stream, 1); len(replies) != maxInFlight {
+		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), maxInFlight)
+	}
+}
+
+func TestAClientThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
+	host, stream := openDirect(t)
+	record := make([]byte, 256<<10)
+	gets := 2 * maxUnsentBytes / len(record)
+	ask(t, stream, gets)
+	host.answerAll(record)
+	for got := 0; got < gets; {
+		in, err := stream.Recv()
+		if err != nil {
+			wantCode(t, err, api.Error_UNAVAILABLE)
+			return
+		}
+		got += len(in.Replies)
+	}
+	t.Error("every reply was kept")
+}
+
+func TestRepliesOutliveTheLastRequest(t *testing.T) {
+	host, stream := openDirect(t)
+	ask(t, stream, 1)
+	must(t, stream.CloseSend())
+	host.answerAll([]byte("record"))
+	in, err := stream.Recv()
+	must(t, err)
+	if _, err := stream.Recv(); string(in.Replies[0].Get.Record) != "record" || !errors.Is(err, io.EOF) {
+		t.Errorf("got %v, then %v", in, err)
+	}
+}
+
+func TestIllFormedRequestsAreInvalid(t *testing.T) {
+	_, stream := openDirect(t)
+	replies := ask(t, stream, 0,
+		&api.DirectRequest{Shard: 2, Get: &api.GetRequest{}, Write: &api.WriteRequest{}},
+		&api.DirectRequest{Shard: api.CatalogShard, Get: &api.GetRequest{}},
+		&api.DirectRequest{Get: &api.GetRequest{}})
+	for i := range 3 {
+		if replies[i].Error.GetCode() != api.Error_INVALID {
+			t.Errorf("request %d got %v", i, replies[i])
+		}
+	}
+}
+
+type garbage struct{}
+
+func (garbage) MarshalVT() ([]byte, error) { return []byte{0x0a, 0xff}, nil }
+
+func TestMalformedProtobufIsInvalid(t *testing.T) {
+	s, conn := startServer(t)
+	s.Attach(Backend{Host: &heldHost{}})
+	wantCode(t, conn.Invoke(t.Context(), api.Records_Get_FullMethodName, garbage{}, &api.GetReply{}), api.Error_INVALID)
+
+	_, stream := openDirect(t)
+	must(t, stream.SendMsg(garbage{}))
+	_, err := stream.Recv()
+	wantCode(t, err, api.Error_INVALID)
+}
+
+func TestAStreamMeantForAnotherClusterIsRefused(t *testing.T) {
+	_, stream := openDirect(t, api.ClusterHeader, api.ClusterName(8))
+	_, err := stream.Recv()
+	wantCode(t, err, api.Error_UNAVAILABLE)
+}
+
+func TestHealthFollowsTheNodesLife(t *testing.T) {
+	s, conn := startServer(t)
+	want := func(status grpc_health_v1.HealthCheckResponse_ServingStatus) {
+		t.Helper()
+		reply, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+		if reply.GetStatus() != status {
+			t.Errorf("got %v, %v; want %v", reply, err, status)
+		}
+	}
+	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	_, err := api.NewRecordsClient(conn).Get(t.Context(), &api.GetRequest{})
+	wantCode(t, err, api.Error_UNAVAILABLE)
+	host := &heldHost{}
+	s.Attach(Backend{Host: host})
+	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.WatchReadiness(once)
+	want(grpc_health_v1.HealthCheckResponse_SERVING)
+	host.leaderless = true
+	s.WatchReadiness(once)
+	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	host.leaderless = false
+	s.WatchReadiness(once)
+	want(grpc_health_v1.HealthCheckResponse_SERVING)
+	s.Withdraw()
+	want(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+}
+
+func TestReflectionDescribesEveryServiceThatItLists(t *testing.T) {
+	_, conn := startServer(t)
+	stream, err := grpc_reflection_v1.NewServerReflectionClient(conn).ServerReflectionInfo(t.Context())
+	must(t, err)
+	ask := func(req *grpc_reflection_v1.ServerReflectionRequest) *grpc_reflection_v1.ServerReflectionResponse {
+		must(t, stream.Send(req))
+		reply, err := stream.Recv()
+		must(t, err)
+		return reply
+	}
+	listed := ask(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}})
+	found := false
+	for _, service := range listed.GetListServicesResponse().GetService() {
+		found = found || service.Name == api.Records_ServiceDesc.ServiceName
+		symbol := &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: service.Name}
+		if reply := ask(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: symbol}); reply.GetErrorResponse() != nil {
+			t.Errorf("%s: %v", service.Name, reply.GetErrorResponse())
+		}
+	}
+	if !found {
+		t.Errorf("got %v", listed)
+	}
+}

@@ -1,0 +1,232 @@
+// Package frontend answers a node's two ports: one for gRPC and framed connections,
+// and one for HTTP.
+//
+// It decides nothing about records. A guest, which is a client that routes by itself,
+// has its requests handed straight to the host. The other data calls go through the
+// node's own client, and Admin asks the catalog. The ports are open from the start,
+// so that a blank node can be found; until Attach, all else is "unavailable".
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// maxConnections is for each of gRPC, HTTP and frames. Further ones wait to be accepted.
+	maxConnections = 16384
+	// maxCalls bounds the unary calls and HTTP requests in progress.
+	maxCalls                = 16384
+	maxGuests               = 8192 // Direct streams and framed connections
+	maxStreamsPerConnection = 4096
+	maxRequestBytes         = 8 << 20
+	// flowWindow is fixed, which spares the pings that gRPC would size it by.
+	flowWindow       = 16 << 20
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = 2 * time.Minute
+	drainPoll        = 5 * time.Millisecond
+)
+
+// Host is what a server needs of the replica host.
+type Host interface {
+	View() *topology.View
+	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
+	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Reports() (reports []*wire.Report, replicas int)
+	GiveUp(*wire.Lost)
+	Started() bool
+	Disk() *api.Disk
+}
+
+// Backend is the part of a node that exists only once it has a cluster.
+type Backend struct {
+	// Damage, if set, says what the node has found wrong with its disk.
+	Damage   func() *api.Damage
+	Host     Host
+	Client   *client.Client
+	Requests *metrics.Requests
+	// Pages serves the HTTP paths that this package does not: metrics and the console.
+	Pages http.Handler
+}
+
+// Config is what a server has from the start.
+type Config struct {
+	Transport *transport.Transport
+	Dialer    *transport.Dialer
+	// TLS, unless nil, secures both ports, and makes every caller need credentials.
+	TLS *tls.Config
+	// Certs are what TLS was made from. Revocations are saved in Dir.
+	Certs    *certs.Credentials
+	Dir      string
+	AuditLog *audit.Log
+	Log      *slog.Logger
+}
+
+// Server serves one node.
+type Server struct {
+	Config
+	backend  atomic.Pointer[Backend]
+	serving  atomic.Bool
+	stopping atomic.Bool
+	calls    atomic.Int64
+	guests   atomic.Int64
+
+	// These are closed by Attach, and after that by ShareRevocations.
+	hasBackend, askedPeers chan struct{}
+
+	// life ends the guests' framed connections.
+	life context.Context
+	end  context.CancelFunc
+
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+}
+
+// New returns a server that has no backend yet.
+func New(cfg Config) *Server {
+	s := &Server{Config: cfg, health: health.NewServer()}
+	s.life, s.end = context.WithCancel(context.Background())
+	s.hasBackend, s.askedPeers = make(chan struct{}), make(chan struct{})
+	s.Transport.OnRefusal(s.refuseHandshake)
+	s.grpc = grpc.NewServer(
+		grpc.Creds(s.grpcCredentials()),
+		grpc.ForceServerCodecV2(grpcutil.Codec{}),
+		grpc.MaxRecvMsgSize(maxRequestBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(flowWindow), grpc.StaticConnWindowSize(flowWindow),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		// This only frees what a vanished caller holds. Callers watch for themselves.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	api.RegisterRecordsServer(registrar{s, s.clientsDoor}, records{Server: s})
+	api.RegisterAdminServer(registrar{s, s.clientsDoor}, audited{admin{Server: s}})
+	wire.RegisterPeerServer(registrar{s, s.nodesDoor}, peer{Server: s})
+	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	grpc_health_v1.RegisterHealthServer(s.grpc, s.health)
+	reflection.Register(s.grpc)
+	s.http = s.newHTTPServer()
+	return s
+}
+
+// Attach lets calls in.
+func (s *Server) Attach(b Backend) {
+	s.backend.Store(&b)
+	close(s.hasBackend)
+}
+
+// Serve answers on both listeners until Stop, or until one of them fails.
+func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
+	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit(), s.serveFramed), connectionLimit())
+	httpListener = netutil.LimitListener(httpListener, connectionLimit())
+	if s.TLS != nil {
+		httpListener = tls.NewListener(httpListener, s.TLS)
+	}
+	var g errgroup.Group
+	g.Go(func() error {
+		defer s.http.Close()
+		return except(grpc.ErrServerStopped, s.grpc.Serve(grpcListener))
+	})
+	g.Go(func() error {
+		err := except(http.ErrServerClosed, s.http.Serve(httpListener))
+		if err != nil {
+			s.grpc.Stop()
+		}
+		return err
+	})
+	return g.Wait()
+}
+
+// connectionLimit leaves files for the storage, which stops the node if it cannot open one.
+func connectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int(min(maxConnections, files.Cur/4))
+}
+
+// Withdraw tells load balancers to look elsewhere. The node still serves.
+func (s *Server) Withdraw() {
+	s.stopping.Store(true)
+	s.health.Shutdown()
+}
+
+// Stop lets the calls in progress finish, for as long as the context lasts, and
+// closes all connections. It does not wait for guests: they
+// send again whatever is left unanswered.
+func (s *Server) Stop(ctx context.Context) {
+	// HTTP goes first, since its calls may pass through this node's gRPC port.
+	_ = s.http.Shutdown(ctx)
+	_ = s.http.Close()
+	var g errgroup.Group
+	g.Go(func() error { s.grpc.GracefulStop(); return nil })
+	for time.Sleep(drainPoll); s.calls.Load() > 0 && ctx.Err() == nil; {
+		time.Sleep(drainPoll)
+	}
+	time.Sleep(drainPoll) // for the last replies to be written
+	s.end()
+	s.grpc.Stop()
+	_ = g.Wait()
+}
+
+// attached returns the backend, or why there is none.
+func (s *Server) attached() (*Backend, error) {
+	if b := s.backend.Load(); b != nil {
+		return b, nil
+	}
+	if s.Transport.Identity().Cluster == 0 {
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "this node has not joined a cluster yet; ask another, or see its log")
+	}
+	return nil, api.Errorf(api.Error_UNAVAILABLE, "this node is starting; ask again")
+}
+
+// admit counts a call in, unless there are too many. An admitted call must leave.
+func (s *Server) admit() *api.Error {
+	if s.calls.Add(1) > maxCalls {
+		s.leave()
+		return overloaded("this node has too many calls in progress")
+	}
+	return nil
+}
+
+func (s *Server) leave() { s.calls.Add(-1) }
+
+func overloaded(why string) *api.Error {
+	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", why)
+	err.RetryAfterMs = 50
+	return err
+}
+
+func except(expected, err error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+)
+
+// The tests of the node-wide limits count all but the last place as taken, and fill that one for real.
+
+func serveHTTP(s *Server, method, path, body string) *httptest.ResponseRecorder {
+	reply := httptest.NewRecorder()
+	s.http.Handler.ServeHTTP(reply, httptest.NewRequest(method, path, strings.NewReader(body)))
+	return reply
+}
+
+func TestAFullNodeRefusesCallsUntilOneEnds(t *testing.T) {
+	s, conn := startServer(t)
+	// This page holds the last place while it makes further calls.
+	page := func(w http.ResponseWriter, _ *http.Request) {
+		for retry, want := range map[bool]api.Error_Code{false: api.Error_OVERLOADED, true: api.Error_OUTCOME_UNKNOWN} {
+			_, err := api.NewRecordsClient(conn).Write(t.Context(), &api.WriteRequest{Table: "t", RequestId: []byte("r"), Retry: retry})
+			if e := grpcutil.FromStatus(err); e.GetCode() != want || e.GetRetryAfterMs() == 0 {
+				t.Errorf("gRPC, retry %t: got %v, want %s and a time to wait", retry, err, want.Name())
+			}
+			reply := serveHTTP(s, http.MethodPost, "/v1/tables/t/put", fmt.Sprintf(`{"record": {"id": 1}, "request_id": "r", "retry": %t}`, retry))
+			if !strings.Contains(reply.Body.String(), `"`+want.Name()+`"`) || reply.Header().Get("Retry-After") == "" {
+				t.Errorf("HTTP, retry %t: got %v %s, want %s and a time to wait", retry, reply.Header(), reply.Body, want.Name())
+			}
+		}
+		if reply := serveHTTP(s, http.MethodGet, "/healthz", ""); reply.Code != http.StatusOK {
+			t.Errorf("a full node is alive, but says %s", reply.Body)
+		}
+		w.WriteHeader(http.StatusNoContent)
+	}
+	s.Attach(Backend{Host: &heldHost{}, Pages: http.HandlerFunc(page)})
+	s.calls.Store(maxCalls - 1)
+	defer s.calls.Store(0) // or Stop would wait for them
+
+	// The second round shows that neither calls nor refusals keep a place, or free one too many.
+	for range 2 {
+		if reply := serveHTTP(s, http.MethodGet, "/page", ""); reply.Code != http.StatusNoContent {
+			t.Fatalf("the last call that fits got %d %s", reply.Code, reply.Body)
+		}
+		// Only a call that is let in is found to be malformed.
+		wantCode(t, conn.Invoke(t.Context(), api.Records_Get_FullMethodName, garbage{}, &api.GetReply{}), api.Error_INVALID)
+	}
+}
+
+func TestAFullNodeRefusesStreamsUntilOneEnds(t *testing.T) {
+	s, conn := startServer(t)
+	s.Attach(Backend{Host: &heldHost{}})
+	s.guests.Store(guestLimit() - 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	finish := func(stream api.Records_DirectClient) error {
+		must(t, stream.CloseSend())
+		_, err := stream.Recv()
+		return err
+	}
+	for range 2 {
+		last, err := api.NewRecordsClient(conn).Direct(ctx)
+		must(t, err)
+		ask(t, last, 0)
+
+		extra, err := api.NewRecordsClient(conn).Direct(ctx)
+		must(t, err)
+		wantCode(t, finish(extra), api.Error_OVERLOADED)
+
+		ask(t, last, 0)
+		if err := finish(last); !errors.Is(err, io.EOF) {
+			t.Fatalf("the last stream that fits ended with %v", err)
+		}
+	}
+}
+
+// zeros is a malformed message of that many bytes.
+type zeros int
+
+func (n zeros) MarshalVT() ([]byte, error) { return make([]byte, n), nil }
+
+func TestARequestOverTheSizeLimitIsRefusedUnread(t *testing.T) {
+	s, conn := startServer(t)
+	s.Attach(Backend{Host: &heldHost{}})
+	// Only a request that is read is found to be malformed.
+	for size, want := range map[zeros]codes.Code{8 << 20: codes.InvalidArgument, 8<<20 + 1: codes.ResourceExhausted} {
+		if err := conn.Invoke(t.Context(), api.Records_Get_FullMethodName, size, &api.GetReply{}); status.Code(err) != want {
+			t.Errorf("a call of %d bytes: got %v, want %v", size, err, want)
+		}
+		_, stream := openDirect(t)
+		must(t, except(io.EOF, stream.SendMsg(size)))
+		if _, err := stream.Recv(); status.Code(err) != want {
+			t.Errorf("a batch of %d bytes: got %v, want %v", size, err, want)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package frontend
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+)
+
+const (
+	httpReadTimeout = 30 * time.Second
+	// httpWriteTimeout outlasts the longest call.
+	httpWriteTimeout = 11 * time.Minute
+	maxStartHold     = 3 * time.Second
+	maxHeaderBytes   = 64 << 10
+)
+
+func (s *Server) newHTTPServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, nil) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.ready()) })
+	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
+		verdict(w, s.clusterReady(r.Context()))
+	}))
+	// The API's methods check for themselves which table they are asked about.
+	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(gateway{records{Server: s}, audited{admin{Server: s}}}).ServeHTTP))
+	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, pprof.Index))
+	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
+	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
+	mux.Handle("/debug/pprof/trace", s.guard(api.Grant_ADMIN, pprof.Trace))
+	pages := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().Pages.ServeHTTP(w, r) }
+	mux.Handle("/metrics", s.guard(api.Grant_METRICS, pages))
+	mux.Handle("/", s.guard(api.Grant_READ, pages))
+	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
+	return &http.Server{
+		Handler:           s.holdAtStart(httpapi.Guard(mux, ownName)),
+		ReadHeaderTimeout: handshakeTimeout,
+		ReadTimeout:       httpReadTimeout,
+		WriteTimeout:      httpWriteTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         s.watchHTTP(),
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+// holdAtStart keeps the first callers of a node that has restarted waiting until it has
+// heard from its peers, as a rule for a tenth of a second. Whoever takes any answer as leave
+// to stop the next node would otherwise have two away at once.
+func (s *Server) holdAtStart(next http.Handler) http.Handler {
+	until := time.Now().Add(maxStartHold)
+	starting := func() bool {
+		b := s.backend.Load()
+		return b == nil && s.Transport.Identity().Cluster != 0 || b != nil && !b.Host.Started()
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for time.Now().Before(until) && starting() {
+			time.Sleep(drainPoll)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// gateway gives the HTTP API the same methods that gRPC has.
+type gateway struct {
+	records
+	audited
+}
+
+// Catalog returns the whole catalog. If that is down, it returns this node's copy with the error.
+func (g gateway) Catalog(ctx context.Context) (*api.Delta, error) {
+	whole, err := g.admin.Catalog(ctx, &api.CatalogRequest{Fresh: true})
+	if err != nil {
+		whole, _ = g.admin.Catalog(ctx, &api.CatalogRequest{})
+	}
+	return whole, err
+}
+
+// clusterReady wants the catalog and every node up, and a leader for every shard.
+func (s *Server) clusterReady(ctx context.Context) error {
+	status, err := s.catalogStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, n := range status.Nodes {
+		if !n.Up && n.Node.State == api.Node_ACTIVE {
+			return api.Errorf(api.Error_UNAVAILABLE, "node %s is down", n.Node.Name)
+		}
+	}
+	for _, sh := range status.Shards {
+		if sh.Leader == 0 {
+			return api.Errorf(api.Error_UNAVAILABLE, "shard %d has no leader", sh.Shard.Id)
+		}
+	}
+	return nil
+}
+
+func verdict(w http.ResponseWriter, err error) {
+	if err != nil {
+		httpapi.Refuse(w, err)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}

@@ -1,0 +1,82 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+)
+
+type indexBody struct {
+	change
+	describe.Definition
+}
+
+type indexesReply struct {
+	Indexes []describe.Index `json:"indexes"`
+}
+
+type spreadBody struct {
+	common
+	describe.Spread
+}
+
+func (s server) createIndex(ctx context.Context, t target, b indexBody) (describe.Index, error) {
+	shards, err := shardCount(b.Shards)
+	if err != nil {
+		return describe.Index{}, err
+	}
+	create := &api.CreateIndex{Name: t.indexName(), Definition: &api.IndexDefinition{
+		Partition: b.Partition, Sort: b.Sort, Where: b.Where, Include: b.Include, Shards: shards,
+		Unique: b.Unique, CaseInsensitive: b.CaseInsensitive, NoSpreading: b.NoSpreading, CheckOnRead: b.CheckOnRead,
+	}}
+	if _, err := s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+		return describe.Index{}, err
+	}
+	return created(s.getIndex(ctx, t, b.common))
+}
+
+func (s server) getIndex(ctx context.Context, t target, _ common) (describe.Index, error) {
+	table, err := s.table(ctx, t)
+	if err != nil {
+		return describe.Index{}, err
+	}
+	status, err := s.backend.IndexStatus(ctx, t.indexName())
+	if err != nil {
+		return describe.Index{}, err
+	}
+	return describe.NewIndex(table, status), nil
+}
+
+func (s server) listIndexes(ctx context.Context, t target, _ common) (reply indexesReply, err error) {
+	table, err := s.table(ctx, t)
+	if err != nil {
+		return reply, err
+	}
+	for _, x := range describe.NamedIndexes(table) {
+		status, err := s.backend.IndexStatus(ctx, &api.IndexName{Table: t.table, Index: x.Name})
+		if err == nil {
+			reply.Indexes = append(reply.Indexes, describe.NewIndex(table, status))
+		} else if dropped := public(err, api.Error_UNAVAILABLE).Code == api.Error_NOT_FOUND; !dropped {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+func (s server) dropIndex(ctx context.Context, t target, b change) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_DropIndex{DropIndex: t.indexName()}})
+}
+
+func (s server) pauseBuild(ctx context.Context, t target, _ common) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: t.indexName()}})
+}
+
+func (s server) resumeBuild(ctx context.Context, t target, _ common) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: t.indexName()}})
+}
+
+func (s server) spread(ctx context.Context, t target, b spreadBody) (done, error) {
+	declare := &api.DeclareSpread{Name: t.indexName(), Match: b.Match, Width: b.Width}
+	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_Spread{Spread: declare}})
+}

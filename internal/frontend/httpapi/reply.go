@@ -1,0 +1,84 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+)
+
+const usualReplyBytes = 16 << 10
+
+var statuses = map[api.Error_Code]int{
+	api.Error_INVALID:          http.StatusBadRequest,
+	api.Error_UNAUTHENTICATED:  http.StatusUnauthorized,
+	api.Error_FORBIDDEN:        http.StatusForbidden,
+	api.Error_NOT_FOUND:        http.StatusNotFound,
+	api.Error_DUPLICATE:        http.StatusConflict,
+	api.Error_CONDITION_FAILED: http.StatusConflict,
+	api.Error_OVERLOADED:       http.StatusTooManyRequests,
+	api.Error_NOT_CURRENT:      http.StatusServiceUnavailable,
+	api.Error_INDEX_NOT_READY:  http.StatusServiceUnavailable,
+	api.Error_UNAVAILABLE:      http.StatusServiceUnavailable,
+	api.Error_OUTCOME_UNKNOWN:  http.StatusGatewayTimeout,
+}
+
+type errorReply struct {
+	Error errorDetail `json:"error"`
+}
+
+type errorDetail struct {
+	Code         string  `json:"code"`
+	Message      string  `json:"message"`
+	RetryAfterMS uint32  `json:"retry_after_ms,omitzero"`
+	LagMS        *uint32 `json:"lag_ms,omitzero"`
+}
+
+func describeError(e *api.Error) errorReply {
+	return errorReply{errorDetail{e.Code.Name(), e.Message, e.RetryAfterMs, e.LagMs}}
+}
+
+// Refuse answers with an error in the API's form.
+func Refuse(w http.ResponseWriter, err error) {
+	e := public(err, api.Error_UNAVAILABLE)
+	if e.RetryAfterMs > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa((int(e.RetryAfterMs)+999)/1000))
+	}
+	send(w, statuses[e.Code], describeError(e))
+}
+
+// public gives a code of the HTTP contract to an error that has none.
+func public(err error, otherwise api.Error_Code) *api.Error {
+	if e, ok := errors.AsType[*api.Error](err); ok && statuses[e.Code] != 0 {
+		return e
+	}
+	return api.Errorf(otherwise, "%v", err)
+}
+
+// An appender writes itself as JSON. Pages do, since reflection and validation
+// took three times as long as their records.
+type appender interface{ appendJSON(dst []byte) []byte }
+
+func send(w http.ResponseWriter, status int, reply any) {
+	buffer := bufpool.Pool.Get(usualReplyBytes)
+	defer bufpool.Pool.Put(buffer)
+	var body []byte
+	var err error
+	if a, ok := reply.(appender); ok {
+		body = a.appendJSON((*buffer)[:0])
+	} else if body, err = json.Marshal(reply, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)); err != nil { // A message may quote bad bytes.
+		// The caller sees a lost reply, which claims nothing about a write.
+		panic(http.ErrAbortHandler)
+	}
+	body = append(body, '\n')
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}

@@ -1,0 +1,149 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// change is part of the body of a creation, and all of that of a drop.
+type change struct {
+	common
+	RequestID string `json:"request_id"`
+	// Retry is taken so that callers can treat a change as they do a write. The id is all that the catalog needs.
+	Retry bool `json:"retry"`
+}
+
+// id returns the catalog's request id, or 0 to have one drawn.
+func (c change) id() uint64 {
+	if c.RequestID == "" {
+		return 0
+	}
+	return max(schema.Hash([]byte(c.RequestID)), 1)
+}
+
+type tableBody struct {
+	change
+	Key      []string `json:"key"`
+	Shards   *uint32  `json:"shards"`
+	Replicas *uint32  `json:"replicas"`
+}
+
+type tablesReply struct {
+	Tables []describe.Table `json:"tables"`
+}
+
+// done is the reply that says no more than its status.
+type done struct{}
+
+func (s server) createTable(ctx context.Context, t target, b tableBody) (describe.Table, error) {
+	shards, err := shardCount(b.Shards)
+	if err != nil {
+		return describe.Table{}, err
+	}
+	create := &api.CreateTable{Name: t.table, Key: b.Key, Shards: shards}
+	if b.Replicas != nil {
+		if err := schema.CheckReplicas(*b.Replicas); err != nil {
+			return describe.Table{}, err
+		}
+		create.Replicas = *b.Replicas
+	}
+	if _, err := s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
+		return describe.Table{}, err
+	}
+	return created(s.getTable(ctx, t, b.common))
+}
+
+// shardCount returns 0, which leaves it to the catalog, only if none was given.
+func shardCount(given *uint32) (uint32, error) {
+	if given == nil {
+		return 0, nil
+	}
+	if *given == 0 {
+		return 0, invalid("shards must be from 1 to %d", schema.MaxShards)
+	}
+	return *given, nil
+}
+
+func (s server) dropTable(ctx context.Context, t target, b change) (done, error) {
+	return s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_DropTable{DropTable: t.table}})
+}
+
+func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) {
+	_, err := s.backend.Alter(ctx, req)
+	if err == nil {
+		return done{}, nil
+	}
+	// A catalog that did not answer in time may still have logged the change.
+	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE {
+		return done{}, api.AlterUnknown(e)
+	}
+	return done{}, err
+}
+
+func (s server) getTable(ctx context.Context, t target, _ common) (describe.Table, error) {
+	view, stale := s.view(ctx)
+	table, err := t.in(view, stale)
+	if err != nil {
+		return describe.Table{}, err
+	}
+	return describeTable(table, stale), nil
+}
+
+func describeTable(table *api.Table, stale error) describe.Table {
+	shown := describe.NewTable(table)
+	shown.Unconfirmed = stale != nil
+	return shown
+}
+
+func (s server) listTables(ctx context.Context, _ target, _ common) (reply tablesReply, err error) {
+	view, err := s.view(ctx)
+	if view.Version == 0 {
+		return reply, err
+	}
+	for _, table := range view.Tables() {
+		reply.Tables = append(reply.Tables, describeTable(table, err))
+	}
+	return reply, nil
+}
+
+func (s server) table(ctx context.Context, t target) (*api.Table, error) {
+	return t.in(s.view(ctx))
+}
+
+// in finds the table in a copy of the catalog, which is unconfirmed if stale says why.
+func (t target) in(view *topology.View, stale error) (*api.Table, error) {
+	if table := view.TableNamed(t.table); table != nil {
+		return table, nil
+	}
+	if stale != nil {
+		return nil, stale // an old copy cannot show that there is none
+	}
+	return nil, view.NoTable(t.table)
+}
+
+// view returns the catalog as it is now, so that a change made through one
+// node shows at once on every other. If that takes more than half the time
+// left, the catalog is probably down, and the error comes with this node's copy,
+// which may be empty.
+func (s server) view(ctx context.Context) (*topology.View, error) {
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	whole, err := s.backend.Catalog(ctx)
+	return new(topology.View).Apply(cmp.Or(whole, &api.Delta{})), err
+}
+
+// created passes on the description of something just created. Failing to
+// get it must not tell the caller that nothing was written.
+func created[Reply any](reply Reply, err error) (Reply, error) {
+	if err != nil {
+		err = api.Errorf(api.Error_OUTCOME_UNKNOWN, "it was created, but could not be read back (%v): send the request again", err)
+	}
+	return reply, err
+}

@@ -1,0 +1,79 @@
+package frontend
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// peer serves wire.Peer.
+type peer struct {
+	wire.UnsafePeerServer
+	*Server
+}
+
+func (p peer) Identify(context.Context, *emptypb.Empty) (*wire.Identity, error) {
+	return p.Transport.Identity(), nil
+}
+
+func (p peer) Discover(_ context.Context, req *wire.DiscoverRequest) (*wire.DiscoverReply, error) {
+	reply := &wire.DiscoverReply{Identity: p.Transport.Identity()}
+	if b := p.backend.Load(); b != nil && p.Transport.Learn(req.From) {
+		view := b.Host.View()
+		for _, id := range req.Wanted[:min(len(req.Wanted), view.Size())] {
+			if view.Node(id) != nil {
+				reply.Found = append(reply.Found, p.Transport.Locate(id))
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (p peer) Admit(ctx context.Context, req *wire.Join) (*wire.CatalogReply, error) {
+	b, err := p.attached()
+	if err != nil {
+		return nil, err
+	}
+	// A founder is in the catalog from the start, and must learn so from a copy:
+	// the catalog has no majority until enough founders have.
+	view := b.Host.View()
+	for _, node := range view.Nodes() {
+		if node.Store == req.Node.GetStore() && node.State != api.Node_REPLACED {
+			return &wire.CatalogReply{Node: node.Id, Delta: view.Whole()}, nil
+		}
+	}
+	end := p.AuditLog.Begin(audit.Cluster, p.entry(ctx, "join_node", asJSON(req.Node)))
+	reply, err := p.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: req}})
+	end(err)
+	return reply, err
+}
+
+func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error) {
+	found := &wire.Inspection{Identity: p.Transport.Identity()}
+	if b := p.backend.Load(); b != nil {
+		reports, replicas := b.Host.Reports()
+		found.Reports, found.Replicas = reports, uint32(replicas)
+		found.Disk = b.Host.Disk()
+		if b.Damage != nil {
+			found.Damage = b.Damage()
+		}
+	}
+	return found, nil
+}
+
+func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error) {
+	b, err := p.attached()
+	if err != nil {
+		return nil, err
+	}
+	if lost.Cluster != b.Host.View().Cluster {
+		return nil, api.Errorf(api.Error_INVALID, "this node belongs to another cluster")
+	}
+	p.Log.Warn("an operator has given up replicas", "of_nodes", lost.Nodes, "and", lost.Replicas)
+	b.Host.GiveUp(lost)
+	return &emptypb.Empty{}, nil
+}

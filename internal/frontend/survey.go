@@ -1,0 +1,122 @@
+package frontend
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// An operator needs Status and GiveUp most when the catalog is down. So they can
+// do without it, by asking every node in this node's copy.
+const (
+	surveyWidth   = 256
+	surveyTimeout = time.Second
+	giveUpTimeout = 5 * time.Second
+)
+
+func (s *Server) surveyStatus(ctx context.Context, view *topology.View) *api.StatusReply {
+	return catalog.Status(view, false, s.inspect(ctx, view.Cluster, view.Nodes()))
+}
+
+// inspect returns the reports of those nodes that answer as themselves.
+func (s *Server) inspect(ctx context.Context, cluster uint64, nodes []*api.Node) map[uint32]catalog.Heard {
+	return survey(ctx, s, nodes, func(ctx context.Context, node *api.Node, peer wire.PeerClient) (catalog.Heard, bool) {
+		found, err := peer.Inspect(ctx, &emptypb.Empty{})
+		if err != nil || found.Identity.GetCluster() != cluster || found.Identity.GetNode().GetStore() != node.Store {
+			return catalog.Heard{}, false
+		}
+		return catalog.Heard{Replicas: int(found.Replicas), Reports: found.Reports, Damage: found.Damage, Disk: found.Disk}, true
+	})
+}
+
+// GiveUp tells the catalog's replicas, which may need that before they can do anything, and then the catalog.
+func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
+	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	view := b.Host.View()
+	lost := &wire.Lost{Cluster: view.Cluster}
+	for _, name := range req.Nodes {
+		if err := a.addLost(ctx, lost, view, name); err != nil {
+			return nil, err
+		}
+	}
+	if len(req.Nodes) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
+	}
+	told := survey(ctx, a.Server, view.Nodes(), func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
+		reply, err := peer.GiveUp(ctx, lost)
+		return reply, err == nil
+	})
+	_, err = a.askCatalog(ctx, giveUpTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, lost), Recorded: err == nil}, nil
+}
+
+// addLost adds every store that has had a name and does not answer. Of one that does, it adds the damaged replicas that cannot rejoin.
+func (a admin) addLost(ctx context.Context, lost *wire.Lost, view *topology.View, name string) error {
+	named := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return n.Name != name })
+	if len(named) == 0 {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no node %q; status lists them", name)
+	}
+	before, alive := len(lost.Nodes)+len(lost.Replicas), a.inspect(ctx, view.Cluster, named)
+	for _, node := range named {
+		heard, answers := alive[node.Id]
+		if !answers {
+			lost.Nodes = append(lost.Nodes, node.Id)
+		}
+		for _, report := range heard.Reports {
+			if report.WaitingDamaged != 0 {
+				lost.Replicas = append(lost.Replicas, report.WaitingDamaged)
+			}
+		}
+	}
+	if len(lost.Nodes)+len(lost.Replicas) == before {
+		return api.Errorf(api.Error_INVALID, "node %q answers, so it is not lost; to remove it, drain it", name)
+	}
+	return nil
+}
+
+// survey asks nodes side by side, and returns the answers that it got, by node.
+func survey[Answer any](ctx context.Context, s *Server, nodes []*api.Node,
+	ask func(context.Context, *api.Node, wire.PeerClient) (Answer, bool),
+) map[uint32]Answer {
+	return surveyWithin(ctx, s, nodes, surveyTimeout, ask)
+}
+
+func surveyWithin[Answer any](ctx context.Context, s *Server, nodes []*api.Node, timeout time.Duration,
+	ask func(context.Context, *api.Node, wire.PeerClient) (Answer, bool),
+) map[uint32]Answer {
+	var (
+		g       errgroup.Group
+		mu      sync.Mutex
+		answers = map[uint32]Answer{}
+	)
+	g.SetLimit(surveyWidth)
+	for _, node := range nodes {
+		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			return s.Dialer.Ask(s.Transport.Locate(node.Id).GetAddress(), func(peer wire.PeerClient) error {
+				if answer, ok := ask(ctx, node, peer); ok {
+					mu.Lock()
+					defer mu.Unlock()
+					answers[node.Id] = answer
+				}
+				return nil
+			})
+		})
+	}
+	_ = g.Wait() // A node that cannot be asked has no answer.
+	return answers
+}

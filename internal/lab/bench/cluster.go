@@ -1,0 +1,273 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// A run waits this long, at most, for leaders to be where they belong.
+	calmTimeout       = 30 * time.Second
+	compactionTimeout = 10 * time.Minute
+	// Only so many nodes are profiled.
+	profiledNodes = 9
+)
+
+// ClusterOptions say which Ledgerline to measure. Bind explains each.
+type ClusterOptions struct {
+	Addresses []string         `json:"-"`
+	Nodes     int              `json:"nodes"`
+	Dir       string           `json:"-"`
+	NodeFlags []string         `json:"node_flags,omitempty"`
+	Layout    quillmart.Layout `json:"layout"`
+	TLS       bool             `json:"tls,omitempty"`
+	ShareCPUs bool             `json:"share_cpus,omitempty"`
+	// MemoryCap, unless 0, is a node's memory with its page cache. Only a Cgroup holds the latter to it.
+	MemoryCap int64  `json:"memory_cap,omitempty"`
+	Cgroup    string `json:"cgroup,omitempty"`
+	// Credentials, unless nil, adds to a client's config what a running cluster asks for.
+	Credentials func(*client.Config) error `json:"-"`
+	// Binary is the ledgerline command. The default is this process's own.
+	Binary string `json:"-"`
+}
+
+// ClusterDefaults returns the cluster of docs/workloads.md.
+func ClusterDefaults() ClusterOptions { return ClusterOptions{Nodes: 9, Layout: quillmart.FullLayout} }
+
+// Bind makes flags of the options. Their present values are the defaults.
+func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
+	f.StringSliceVar(&o.Addresses, "addr", o.Addresses, "gRPC addresses of a running cluster (default: start one on this machine)")
+	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
+	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this folder (default: a temporary one)")
+	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
+	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes two or more)")
+	l := &o.Layout
+	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
+	f.Uint32Var(&l.OrderShards, "order-shards", l.OrderShards, "shards of the table orders")
+	f.Uint32Var(&l.EmailShards, "email-shards", l.EmailShards, "shards of the index by_email")
+	f.Uint32Var(&l.MerchantShards, "merchant-shards", l.MerchantShards, "shards of the index open_by_merchant")
+	f.Uint32Var(&l.StatusShards, "status-shards", l.StatusShards, "shards of the index by_status")
+	f.BoolVar(&l.CheckOnRead, "check-on-read", l.CheckOnRead, "the orders' indexes check every row at its base shard, instead of marking rows")
+	f.BoolVar(&l.NoSpreading, "no-spreading", l.NoSpreading, "the orders' indexes do not spread hot values")
+}
+
+// Cluster is a Runner on Ledgerline.
+type Cluster struct {
+	*Runner
+	ClusterOptions
+	client *client.Client
+	shop   quillmart.Shop
+	// local is nil if somebody else runs the nodes.
+	local *local.Cluster
+	urls  []string
+	web   *http.Client
+}
+
+// Run starts or dials a cluster, loads it, runs a scenario and prints the result.
+// A wrong answer is an error.
+func Run(ctx context.Context, options Options, where ClusterOptions, out, log io.Writer, scenario func(*Cluster, context.Context) (*report.Result, error)) error {
+	runner, err := NewRunner(options, log)
+	if err != nil {
+		return err
+	}
+	c := &Cluster{Runner: runner, ClusterOptions: where}
+	if len(c.Addresses) == 0 {
+		stop, err := c.start(ctx)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	if err := c.dial(ctx); err != nil {
+		return err
+	}
+	defer c.client.Close()
+	if err := c.prepare(ctx); err != nil {
+		return err
+	}
+	result, err := scenario(c, ctx)
+	if err != nil {
+		return err
+	}
+	result.Settings = struct {
+		Options
+		ClusterOptions
+	}{c.Options, c.ClusterOptions}
+	return errors.Join(c.Finish(ctx, result, out), Verdict(result))
+}
+
+// Verdict turns wrong answers into an error.
+func Verdict(result *report.Result) error {
+	if result.WrongAnswers > 0 {
+		return fmt.Errorf("%d wrong answers: %v", result.WrongAnswers, result.WrongByKind)
+	}
+	return nil
+}
+
+func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
+	if c.Part.Count > 1 {
+		return nil, errors.New("--part needs --addr")
+	}
+	dir, remove := c.Dir, func() {}
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "ledgerline-bench-"); err != nil {
+			return nil, err
+		}
+		remove = func() { _ = os.RemoveAll(dir) }
+	}
+	if c.MemoryCap != 0 {
+		c.NodeFlags = append([]string{fmt.Sprintf("--memory=%d", c.nodeMemory())}, c.NodeFlags...)
+	}
+	c.local, err = local.Start(ctx, local.Config{
+		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, OwnCPUs: !c.ShareCPUs,
+		Cap:  local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
+		Args: func(int) []string { return c.NodeFlags },
+		Died: func(err error) { c.logf("%v", err) },
+	})
+	if err != nil {
+		remove()
+		return nil, err
+	}
+	c.Addresses = c.local.Addresses()
+	c.Meter = &usage.Processes{Dir: dir, PIDs: func() (pids []int) {
+		for _, node := range c.local.Nodes() {
+			pids = append(pids, node.PID)
+		}
+		return pids
+	}}
+	return func() { c.local.Stop(); remove() }, nil
+}
+
+func (c *Cluster) dial(ctx context.Context) (err error) {
+	config := client.Config{Addresses: c.Addresses, Timeout: c.Timeout}
+	if c.local != nil {
+		config.TLS = c.local.TLS()
+	} else if c.Credentials != nil {
+		if err := c.Credentials(&config); err != nil {
+			return err
+		}
+	}
+	c.TLS, c.web = config.TLS != nil, &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}}
+	c.client, err = client.Dial(ctx, config)
+	return err
+}
+
+func (c *Cluster) prepare(ctx context.Context) error {
+	c.shop = quillmart.Shop{Cluster: c.client}
+	if !c.Loaded {
+		if err := c.shop.Create(ctx, c.Layout); err != nil {
+			return err
+		}
+	}
+	catalog, err := c.client.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	scheme := "http://"
+	if c.TLS {
+		scheme = "https://"
+	}
+	for _, node := range catalog.Nodes {
+		c.urls = append(c.urls, scheme+node.HttpAddress)
+	}
+	c.Nodes, c.profileServers, c.scrape = len(c.urls), c.profileNodes, c.metrics
+	if c.local == nil && c.Part.Index == 0 {
+		c.Meter = &usage.Remote{URLs: c.urls, Web: c.web}
+	} else if c.local == nil {
+		c.Meter = &usage.Remote{} // the first part meters the nodes for all
+	}
+	if err := c.Prepare(ctx, c.shop); err != nil {
+		return err
+	}
+	if c.local != nil {
+		c.calm(ctx)
+	}
+	return nil
+}
+
+// calm waits for every shard to be whole and led by its preferred node, so that runs start alike.
+func (c *Cluster) calm(ctx context.Context) {
+	for end := time.Now().Add(calmTimeout); sleepUntil(ctx, time.Now().Add(pollInterval)); {
+		status, err := c.client.Status(ctx, &api.StatusRequest{})
+		restless := 0
+		for _, s := range status.GetShards() {
+			if preferred := s.Shard.PreferredLeader; (preferred != 0 && s.Leader != preferred) || int(s.HealthyReplicas) < len(s.Shard.Members) {
+				restless++
+			}
+		}
+		if err == nil && restless == 0 {
+			return
+		}
+		if time.Now().After(end) {
+			c.logf("going on with %d shards that have not settled (%v)", restless, err)
+			return
+		}
+	}
+}
+
+// awaitCompactions waits until the engines have digested a load or a build, so that the next run is not charged for it.
+func (c *Cluster) awaitCompactions(ctx context.Context) {
+	began := time.Now()
+	for before := c.metrics(); time.Since(began) < compactionTimeout && sleepUntil(ctx, time.Now().Add(2*time.Second)); {
+		now := c.metrics()
+		if now.Since(before, "ledgerline_engine_written_bytes_total") == 0 {
+			break
+		}
+		before = now
+	}
+	c.logf("waited %.0f s for compactions", time.Since(began).Seconds())
+}
+
+// metrics leaves it to the first part to ask the nodes.
+func (c *Cluster) metrics() usage.Metrics {
+	if c.Part.Index > 0 {
+		return nil
+	}
+	return usage.Scrape(c.web, c.urls)
+}
+
+func (c *Cluster) profileNodes(ctx context.Context, prefix string, length time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, length+c.Timeout)
+	defer cancel()
+	var group errgroup.Group
+	for i, url := range c.urls[:min(len(c.urls), profiledNodes)] {
+		group.Go(func() error {
+			profile := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", url, length.Seconds())
+			return c.download(ctx, profile, fmt.Sprintf("%snode%d.pprof", prefix, i+1))
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) download(ctx context.Context, url, path string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := c.web.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return errors.Join(fmt.Errorf("%s: %s", url, resp.Status), err)
+	}
+	return os.WriteFile(path, body, 0o644)
+}

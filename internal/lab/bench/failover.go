@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
+)
+
+const (
+	// So many seconds after a fault are reported.
+	aftermath = 10
+	// Who leads what is noted this long before it.
+	notice = 2 * time.Second
+
+	fetchesMetric = "ledgerline_index_fetches_total"
+)
+
+// A client writes, and at once queries with its token.
+var tokenHolders = traffic.Mix{report.Create: 1, report.Close: 1, report.TokenList: 2}
+
+// Failure describes the scenario failover.
+type Failure struct {
+	// Faults are "kill" and "freeze", one run for each. They need a cluster of our own.
+	Faults []string
+	// Lost names the nodes that somebody else takes from a cluster of theirs.
+	Lost []string
+	// At counts from the start of the measured time.
+	At time.Duration
+	// Each client writes and queries once a second, or less often if that would be over half of the load.
+	Clients int
+}
+
+// Failover takes away a node under 60% of the capacity. The run that counts is the worst.
+func (c *Cluster) Failover(ctx context.Context, f Failure) (*report.Result, error) {
+	if f.At <= notice || f.At%time.Second != 0 || f.At+aftermath*time.Second > c.Duration {
+		return nil, fmt.Errorf("--fault-at must be whole seconds, over %v, and leave %d s of --duration", notice, aftermath)
+	}
+	if (c.local == nil) != (len(f.Lost) > 0) {
+		return nil, errors.New("--addr and --lost go together: name the nodes that you will take away, --fault-at after --start-at")
+	}
+	rate, err := c.share(ctx, 0.6)
+	if err != nil {
+		return nil, err
+	}
+	if c.local == nil {
+		return c.failOnce(ctx, f, "", rate)
+	}
+	var runs []*report.Result
+	for _, fault := range f.Faults {
+		if fault != "kill" && fault != "freeze" {
+			return nil, fmt.Errorf("the faults are kill and freeze, not %q", fault)
+		}
+		run, err := c.failOnce(ctx, f, fault, rate)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, run)
+	}
+	if len(runs) == 0 {
+		return nil, errors.New("--faults is empty")
+	}
+	worst := slices.MaxFunc(runs, func(a, b *report.Result) int { return int(1000 * (lookupP99(a.Series) - lookupP99(b.Series))) })
+	return gather(worst, runs), nil
+}
+
+func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate float64) (*report.Result, error) {
+	apart, victim := &bystanders{}, -1
+	var fetches [2]float64 // per second, before and after
+	t := c.even("failover", fault, rate, c.Duration)
+	t.mix, t.bystanders = c.Mix.Blend(tokenHolders, min(2*float64(f.Clients)/rate, 0.5)), apart
+	t.during = func(ctx context.Context, start time.Time) error {
+		at, lost, first := start.Add(f.At), f.Lost, c.metrics()
+		if c.local != nil {
+			victim = c.busiest(ctx, at.Add(-notice))
+			lost = []string{c.local.Nodes()[victim].Name}
+		}
+		c.logf("%v to be lost at %s", lost, at.Format("15:04:05.000"))
+		sleepUntil(ctx, at.Add(-notice))
+		if err := apart.learn(ctx, c, lost); err != nil {
+			return err
+		}
+		before, since := c.metrics(), time.Now()
+		fetches[0] = before.Since(first, fetchesMetric) / since.Sub(start).Seconds()
+		switch sleepUntil(ctx, at); fault {
+		case "kill":
+			c.local.Kill(victim)
+		case "freeze":
+			c.local.Freeze(victim)
+		}
+		sleepUntil(ctx, at.Add(aftermath*time.Second))
+		took := time.Since(since).Seconds()
+		fetches[1] = c.metrics().Since(before, fetchesMetric) / took
+		return nil
+	}
+	result, err := c.measure(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	result.EventAt = int(f.At / time.Second)
+	failoverFigures(result)
+	result.Note("token_queries_per_s", float64(result.Ops[report.TokenList.String()].Count)/c.Duration.Seconds())
+	result.Note("fetches_per_s_before", fetches[0])
+	result.Note("fetches_per_s_after", fetches[1])
+	printFailover(result, c.Log)
+
+	switch fault {
+	case "":
+		return result, nil
+	case "kill":
+		err = c.local.Restart(victim)
+	case "freeze":
+		c.local.Thaw(victim)
+	}
+	c.calm(ctx)
+	return result, err
+}
+
+// busiest returns the node that uses the most CPU from now until then.
+func (c *Cluster) busiest(ctx context.Context, until time.Time) int {
+	nodes := c.local.Nodes()
+	used := make([]float64, len(nodes))
+	for i, node := range nodes {
+		used[i] = -usage.CPU(node.PID)
+	}
+	sleepUntil(ctx, until)
+	for i, node := range nodes {
+		used[i] += usage.CPU(node.PID)
+	}
+	return slices.Index(used, slices.Max(used))
+}
+
+func failoverFigures(r *report.Result) {
+	next := r.Series.Cut(r.EventAt, r.EventAt+aftermath)
+	for _, kind := range report.Lookups {
+		r.AtMost(kind.String()+"_p99_ms", next.Waits(kind).P99, 25)
+	}
+	r.AtMost("worst_second_p99_ms", next.WorstP99(report.Lookups...), 500)
+	r.AtMost("slowest_token_holder_ms", next.Waits(report.TokenOutcome).Max, 2000)
+	var apart, slow float64
+	for _, kind := range []report.Kind{report.LoginApart, report.ListApart, report.TokenListApart} {
+		apart = max(apart, next.Waits(kind).P99)
+	}
+	r.AtMost("uninvolved_lookup_p99_ms", apart, 20)
+	for kind := range report.Operations {
+		w := next.Waits(kind)
+		slow = max(slow, percent(w.Over(250*time.Millisecond), w.Count))
+	}
+	r.Note("failed_or_over_250ms_percent", slow)
+	r.AtMost("limits_hold_again_after_s", float64(r.Series.Cut(r.EventAt, len(r.Series)).Recovery()), 5)
+}
+
+func printFailover(r *report.Result, out io.Writer) {
+	r.PrintSeconds(out, r.EventAt-1, r.EventAt+aftermath,
+		report.Login, report.List, report.TokenList, report.Create, report.Close, report.LoginApart, report.ListApart)
+}

@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+)
+
+// Options are the settings that do not depend on the store. Bind explains each.
+type Options struct {
+	Size        quillmart.Size `json:"size"`
+	Seed        uint64         `json:"-"`
+	Mix         traffic.Mix    `json:"mix"`
+	Rate        float64        `json:"rate,omitempty"`
+	Rates       []float64      `json:"rates,omitempty"`
+	Capacity    float64        `json:"capacity,omitempty"`
+	Duration    time.Duration  `json:"duration_ns"`
+	Warmup      time.Duration  `json:"warmup_ns"`
+	Hold        time.Duration  `json:"hold_ns,omitempty"`
+	Timeout     time.Duration  `json:"timeout_ns"`
+	MaxInFlight int            `json:"max_in_flight"`
+	Loaded      bool           `json:"loaded"`
+	Audit       bool           `json:"-"`
+	Part        quillmart.Part `json:"-"`
+	StartAt     int64          `json:"-"`
+	JSON        string         `json:"-"`
+	Profiles    string         `json:"-"`
+}
+
+// Defaults returns the settings of docs/workloads.md.
+func Defaults() Options {
+	return Options{
+		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole,
+		Duration: 30 * time.Second, Warmup: 3 * time.Second, Timeout: 5 * time.Second, MaxInFlight: 30_000, Audit: true,
+	}
+}
+
+// Bind makes flags of the options. Their present values are the defaults.
+func (o *Options) Bind(f *pflag.FlagSet) {
+	f.Float64Var(&o.Rate, "rate", o.Rate, "operations per second, of all parts together")
+	f.Float64SliceVar(&o.Rates, "rates", o.Rates, "for sweep: the rates to run")
+	f.Float64Var(&o.Capacity, "capacity", o.Capacity, "for scenarios that run at a share of the capacity, unless --rate is given (default: find it first)")
+	f.DurationVar(&o.Duration, "duration", o.Duration, "the length of each measured run, in whole seconds")
+	f.DurationVar(&o.Warmup, "warmup", o.Warmup, "unmeasured load before each run")
+	f.DurationVar(&o.Hold, "hold", o.Hold, "for capacity: the rate must also hold this long")
+	f.Var(&o.Mix, "mix", "the weight of each operation; status_list needs the index by_status")
+	f.Uint64Var(&o.Seed, "seed", o.Seed, "the seed of the data and the traffic (default: a new one)")
+
+	f.Int64Var(&o.Size.Accounts, "accounts", o.Size.Accounts, "accounts to load")
+	f.Int64Var(&o.Size.Orders, "orders", o.Size.Orders, "orders to load, half of them open")
+	f.Int64Var(&o.Size.Merchants, "merchants", o.Size.Merchants, "how many merchants there are")
+	f.Float64Var(&o.Size.MerchantSkew, "merchant-skew", o.Size.MerchantSkew, "the Zipf exponent of merchants; 0 is uniform")
+	f.Float64Var(&o.Size.AccountSkew, "account-skew", o.Size.AccountSkew, "the Zipf exponent of active accounts")
+	f.BoolVar(&o.Loaded, "loaded", o.Loaded, "go on with the data of earlier runs; give their --seed and sizes")
+	f.BoolVar(&o.Audit, "audit", o.Audit, "compare the indexes with the tables at the end")
+
+	f.Var(&o.Part, "part", "this generator's share of the data and the rate; all parts need the same --seed and --start-at")
+	f.Int64Var(&o.StartAt, "start-at", o.StartAt, "when measuring begins, in seconds since 1970")
+	f.DurationVar(&o.Timeout, "timeout", o.Timeout, "how long a call may take")
+	f.IntVar(&o.MaxInFlight, "max-in-flight", o.MaxInFlight, "operations beyond so many at once count as errors")
+	f.StringVar(&o.JSON, "json", o.JSON, "write the results to this file")
+	f.StringVar(&o.Profiles, "profiles", o.Profiles, "write CPU profiles of each run into this folder")
+}
+
+// settle checks the options and draws a seed.
+func (o *Options) settle() error {
+	switch {
+	case o.Seed == 0 && (o.Loaded || o.Part.Count > 1):
+		return errors.New("--loaded and --part need --seed")
+	case o.Duration < time.Second || o.Duration%time.Second != 0 || o.Hold%time.Second != 0:
+		return errors.New("--duration and --hold must be whole seconds")
+	case o.Rate < 0 || o.Capacity < 0 || slices.ContainsFunc(o.Rates, func(rate float64) bool { return rate <= 0 }):
+		return errors.New("rates must be above zero")
+	case o.Size.Accounts < o.Part.Count:
+		return errors.New("each part needs an account")
+	case o.Seed == 0:
+		o.Seed = 1 + rand.Uint64N(1e9)
+	}
+	return o.Size.Check()
+}

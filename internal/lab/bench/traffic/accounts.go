@@ -1,0 +1,88 @@
+package traffic
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+)
+
+func (w *worker) login(due oracle.Time) {
+	h := w.Oracle.Active(w.rng.Float64())
+	if w.rng.IntN(strangerOdds) == 0 {
+		// An email that was given up is the harder case, since the index once had it.
+		h.ID, h.Email = 0, h.Former
+		if h.Email == "" || w.rng.IntN(2) == 0 {
+			h.Email = quillmart.Email(-w.rng.Int64())
+		}
+	}
+	got, err := w.Store.Login(background, h.Email)
+	now := w.now()
+	w.finish(report.Login, due, now, err)
+	if w.Bystanders != nil && w.Bystanders.Login(h.Email, h.ID) {
+		w.record(report.LoginApart, due, now, err != nil)
+	}
+	if err == nil && h.ID == 0 {
+		w.Oracle.CheckStranger(h.Email, got)
+	} else if err == nil {
+		w.Oracle.CheckLogin(h, got)
+	}
+}
+
+func (w *worker) signUp(due oracle.Time) {
+	if h := w.Oracle.Active(w.rng.Float64()); w.rng.IntN(raceOdds) == 0 && w.Oracle.BeginChange(h) {
+		w.Oracle.EndTheft(h, oracle.OutcomeOf(w.signUpAs(h.Email, due)))
+		return
+	}
+	w.claim(due, func(email string) error { return w.signUpAs(email, due) })
+}
+
+func (r *run) signUpAs(email string, due oracle.Time) error {
+	account := r.Data.Account(r.Oracle.NewID(r.now()))
+	account.Email = email
+	err := r.Store.SignUp(background, account)
+	if err == nil {
+		r.Oracle.SignedUp()
+	}
+	r.finishClaim(report.Signup, due, err)
+	return err
+}
+
+func (w *worker) changeEmail(due oracle.Time) {
+	for range draws {
+		if h := w.Oracle.Active(w.rng.Float64()); w.Oracle.BeginChange(h) {
+			email, own, rival := w.claim(due, func(email string) error {
+				err := w.Store.ChangeEmail(background, h.Account, email)
+				w.finishClaim(report.ChangeEmail, due, err)
+				return err
+			})
+			w.Oracle.EndChange(h, email, own, rival)
+			return
+		}
+	}
+	w.finish(report.ChangeEmail, due, due, errNothingLeft)
+}
+
+// claim lets a write take a new email, sometimes while a sign-up wants the same.
+func (w *worker) claim(due oracle.Time, write func(email string) error) (email string, own, rival oracle.Outcome) {
+	email = quillmart.Email(w.Oracle.NewID(w.now()))
+	if w.rng.IntN(raceOdds) != 0 {
+		err := write(email)
+		w.Oracle.CheckClaims(email, err)
+		return email, oracle.OutcomeOf(err), oracle.Refused
+	}
+	raced := make(chan error)
+	go func() { raced <- w.signUpAs(email, due) }()
+	err := write(email)
+	rivalErr := <-raced
+	w.Oracle.CheckClaims(email, err, rivalErr)
+	return email, oracle.OutcomeOf(err), oracle.OutcomeOf(rivalErr)
+}
+
+// finishClaim counts "duplicate" as an answer.
+func (r *run) finishClaim(kind report.Kind, due oracle.Time, err error) {
+	if quillmart.Code(err) == api.Error_DUPLICATE {
+		err = nil
+	}
+	r.finish(kind, due, r.now(), err)
+}

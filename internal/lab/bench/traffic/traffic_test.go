@@ -1,0 +1,109 @@
+package traffic
+
+import (
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+)
+
+const testOps = 4000
+
+var testData = quillmart.NewData(quillmart.Size{Accounts: 200, Orders: 4000, Merchants: 20, MerchantSkew: 0.99, AccountSkew: 0.8}, 1)
+
+func load(t *testing.T, store Store, part quillmart.Part) *Generator {
+	g := New(store, testData, part, testOps*2)
+	if err := g.Load(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+// send runs a second of a mix, and returns its record.
+func send(t *testing.T, g *Generator, mix Mix) report.Series {
+	recorder := report.NewRecorder(1)
+	g.Run(t.Context(), Plan{Mix: mix, Phases: []Phase{{testOps, time.Second}}, Start: time.Now(), Recorder: recorder})
+	return report.Series{recorder.Pack(0)}
+}
+
+func audit(t *testing.T, g *Generator) (map[string]int64, []string) {
+	g.diverged.Store(true) // this store is never behind
+	if err := g.Audit(t.Context(), true); err != nil {
+		t.Error(err)
+	}
+	return g.Oracle.TakeWrong()
+}
+
+func TestHonestStoresPass(t *testing.T) {
+	mix := Quillmart
+	mix[report.StatusList] = 2
+	for _, bug := range []string{"none", "failing"} {
+		t.Run(bug, func(t *testing.T) {
+			store := newMemory()
+			parts := []*Generator{load(t, store, quillmart.Part{Index: 0, Count: 2}), load(t, store, quillmart.Part{Index: 1, Count: 2})}
+			store.bug = bug
+			var wg sync.WaitGroup
+			for _, g := range parts {
+				g.Oracle.WatchAll()
+				wg.Go(func() { send(t, g, mix) })
+			}
+			wg.Wait()
+
+			// A later run, with other parts, goes on with what they left.
+			later := New(store, testData, quillmart.Whole, testOps*2)
+			for _, g := range append(parts, later) {
+				if g == later {
+					if err := g.Resume(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+					send(t, g, mix)
+				}
+				if counts, examples := audit(t, g); len(counts) > 0 {
+					t.Errorf("part %v: false alarms %v: %q", g.Part, counts, examples)
+				}
+			}
+		})
+	}
+}
+
+func TestBugsAreCaught(t *testing.T) {
+	for bug, kind := range map[string]string{
+		"lists closed":     oracle.ClosedListed,
+		"short pages":      oracle.OpenMissing,
+		"ignores tokens":   oracle.TokenIgnored,
+		"sorts upwards":    oracle.BadPage,
+		"keeps old emails": oracle.BadLogin,
+		"shares emails":    oracle.TwoOwners,
+		"refuses emails":   oracle.FalseRefusal,
+		"loses closes":     oracle.LostWrite,
+		"never indexes":    oracle.IndexDiverged,
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			store := newMemory()
+			g := load(t, store, quillmart.Whole)
+			store.bug = bug
+			mix := Quillmart
+			mix[report.Signup], mix[report.ChangeEmail] = 10, 10
+			send(t, g, mix)
+			if counts, _ := audit(t, g); counts[kind] == 0 {
+				t.Errorf("found %v, want some %s", counts, kind)
+			}
+		})
+	}
+}
+
+func TestTheMixIsKept(t *testing.T) {
+	series := send(t, load(t, newMemory(), quillmart.Whole), Quillmart)
+	for kind := range report.Operations {
+		// A token list is scheduled by its write's answer, which a slow machine gives after the second's end.
+		w := series.Waits(kind)
+		if got := 100 * float64(w.Count) / testOps; w.Errors > 0 || (kind != report.TokenList && math.Abs(got-Quillmart[kind]) > 2.5) {
+			t.Errorf("%v: %.1f%% of the operations with %d errors, want %v%%", kind, got, w.Errors, Quillmart[kind])
+		}
+	}
+}

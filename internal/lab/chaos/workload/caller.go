@@ -1,0 +1,79 @@
+package workload
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// Store is a way to reach a cluster. The Go client is one.
+type Store interface {
+	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
+	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+}
+
+// Caller is one client whose every call goes into a history. A call is bounded
+// by its timeout alone, so that stopping a run leaves no call unrecorded.
+type Caller struct {
+	Name    string
+	Store   Store
+	Timeout time.Duration
+	Audit   bool
+	Now     func() time.Duration
+	Record  func(*history.Op)
+}
+
+// Write sends one try of a write.
+func (c *Caller) Write(req *api.WriteRequest) *history.Op {
+	return recorded(c, c.Store.Write, history.Write, req)
+}
+
+// Get reads a record.
+func (c *Caller) Get(table string, key history.Record) *history.Op {
+	return recorded(c, c.Store.Get, history.Get, &api.GetRequest{Table: table, Key: key.Encode()})
+}
+
+// Query reads one page.
+func (c *Caller) Query(req *api.QueryRequest) *history.Op {
+	return recorded(c, c.Store.Query, history.Query, req)
+}
+
+// Pages follows a query's cursor to the last page, or to a failure.
+func (c *Caller) Pages(req *api.QueryRequest) {
+	for op := c.Query(req); op.Cursor != ""; op = c.Query(req) {
+		req.Cursor = op.Cursor
+	}
+}
+
+// Scan reads a whole table, in pages of the given size.
+func (c *Caller) Scan(table string, limit uint32) *history.Op {
+	all := func(_ context.Context, table string) (pages []*api.ScanReply, err error) {
+		for req := (&api.ScanRequest{Table: table, Limit: limit}); ; {
+			ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+			page, err := c.Store.Scan(ctx, req)
+			cancel()
+			if pages = append(pages, page); err != nil || len(page.Cursor) == 0 {
+				return pages, err
+			}
+			req.Cursor = page.Cursor
+		}
+	}
+	return recorded(c, all, history.Scan, table)
+}
+
+func recorded[Request, Reply any](c *Caller, send func(context.Context, Request) (Reply, error),
+	describe func(history.Call, Request, Reply, error) *history.Op, req Request,
+) *history.Op {
+	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	defer cancel()
+	call := history.Call{Client: c.Name, Audit: c.Audit, Sent: c.Now()}
+	reply, err := send(ctx, req)
+	call.Done = c.Now()
+	op := describe(call, req, reply, err)
+	c.Record(op)
+	return op
+}

@@ -1,0 +1,57 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/verify"
+)
+
+// ExpectDifference says that a fault has altered a replica of a shard on purpose.
+// A difference anywhere else is a bug, even though the cluster mends it.
+func (w *Workload) ExpectDifference(shard uint32) { w.altered.Store(shard, true) }
+
+// ExpectsDifference reports whether ExpectDifference was called.
+func (w *Workload) ExpectsDifference(shard uint32) bool {
+	_, ok := w.altered.Load(shard)
+	return ok
+}
+
+// CompareReplicas returns once all voters of the shards have been found alike, after any repair.
+func (w *Workload) CompareReplicas(ctx context.Context, shards ...uint32) error {
+	var unexpected []error
+	err := Await(ctx, func(ctx context.Context) error {
+		var doubts []error
+		failure := verify.Replicas(ctx, w.Admin().CheckReplicas, slices.Clone(shards), func(shard uint32, sum *api.CheckReplicasReply) {
+			switch {
+			case sum.Differs() && !w.ExpectsDifference(shard):
+				unexpected = append(unexpected, fmt.Errorf("the replicas of shard %d differ: %v", shard, sum))
+			case sum.Differs() || len(sum.Absent) > 0:
+				doubts = append(doubts, fmt.Errorf("the replicas of shard %d are not known to be alike: %v", shard, sum))
+				return
+			}
+			shards = slices.DeleteFunc(shards, func(other uint32) bool { return other == shard })
+		})
+		return errors.Join(append(doubts, failure)...)
+	})
+	return errors.Join(append(unexpected, err)...)
+}
+
+// auditReplicas also fails for what the routine checks found and mended during the run.
+func (w *Workload) auditReplicas(ctx context.Context) error {
+	status, err := w.Admin().Status(ctx, &api.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	var shards []uint32
+	for _, s := range status.Shards {
+		shards = append(shards, s.Shard.Id)
+		if s.Consistency.GetDifferences() > 0 && !w.ExpectsDifference(s.Shard.Id) {
+			err = errors.Join(err, fmt.Errorf("the replicas of shard %d have differed: %v", s.Shard.Id, s.Consistency))
+		}
+	}
+	return errors.Join(err, w.CompareReplicas(ctx, shards...))
+}

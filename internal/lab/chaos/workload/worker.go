@@ -1,0 +1,185 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// maxDoubts bounds a worker's unknown writes. With that many it only retries.
+const maxDoubts = 8
+
+// worker is one client. It makes one call at a time.
+type worker struct {
+	*Workload
+	*Caller
+	rng    *rand.Rand
+	stamps int
+	// doubts are the writes to be tried again, oldest first.
+	doubts []doubt
+	// tokens are those of its last writes to orders.
+	tokens []string
+	// account is the last one that it signed up.
+	account record
+}
+
+type doubt struct {
+	req  *api.WriteRequest
+	sent time.Duration
+}
+
+// mix gives each piece of work its share, in hundredths.
+var mix = []struct {
+	share int
+	work  func(*worker)
+}{
+	{16, (*worker).login},
+	{4, (*worker).signUp},
+	{10, (*worker).fightOverAccount},
+	{2, (*worker).crossEmails},
+	{15, (*worker).createOrder},
+	{11, (*worker).closeOrder},
+	{6, (*worker).updateOrder},
+	{6, (*worker).moveOrder},
+	{10, (*worker).fightOverOrder},
+	{6, (*worker).read},
+	{14, (*worker).list},
+}
+
+func (k *worker) run(ctx context.Context) {
+	gap := time.Second * time.Duration(k.Clients) / time.Duration(k.Rate)
+	for next := time.Now(); ; {
+		// Time lost in a slow call is not made up.
+		if next = next.Add(between(k.rng, 0, 2*gap)); time.Until(next) < -gap {
+			next = time.Now()
+		}
+		if !Sleep(ctx, time.Until(next)) {
+			return
+		}
+		k.chooseRoute()
+		if len(k.doubts) >= maxDoubts || (len(k.doubts) > 0 && k.chance(25)) {
+			k.retry()
+			continue
+		}
+		n := k.rng.IntN(100)
+		for _, m := range mix {
+			if n -= m.share; n < 0 {
+				m.work(k)
+				break
+			}
+		}
+	}
+}
+
+// chooseRoute picks how the next calls travel. Some give up so soon that their
+// writes are still on their way when the next ones start.
+func (k *worker) chooseRoute() {
+	k.Store = k.clients[k.rng.IntN(len(k.clients))]
+	if n := k.nodes[k.rng.IntN(len(k.nodes))]; k.chance(25) && n.reachable() {
+		k.Store = n
+	}
+	k.Timeout = between(k.rng, 300*time.Millisecond, 2*time.Second)
+	if k.chance(2) {
+		k.Timeout = between(k.rng, time.Millisecond, 20*time.Millisecond)
+	}
+}
+
+func (k *worker) chance(percent int) bool { return k.rng.IntN(100) < percent }
+
+// id is one that no recorder has used.
+func (k *worker) id() int64 { return int64(k.Part+1)*1e9 + k.serial.Add(1) }
+
+func (k *worker) stamped(fields record) []byte {
+	return with(fields, record{"stamp": k.stamp()}).Encode()
+}
+
+func (k *worker) stamp() string {
+	k.stamps++
+	return fmt.Sprint(k.Name, ".", k.stamps)
+}
+
+func (k *worker) put(table string, r record) *api.WriteRequest {
+	return &api.WriteRequest{Table: table, Op: api.WriteRequest_PUT, Fields: k.stamped(r)}
+}
+
+func (k *worker) update(table string, id any, set record) *api.WriteRequest {
+	return &api.WriteRequest{Table: table, Op: api.WriteRequest_UPDATE, Key: record{"id": id}.Encode(), Fields: k.stamped(set), ReturnRecord: true}
+}
+
+func (k *worker) delete(table string, id any) *api.WriteRequest {
+	return &api.WriteRequest{Table: table, Op: api.WriteRequest_DELETE, Key: record{"id": id}.Encode()}
+}
+
+// write sends a write for the first time. Most unknown ones are tried again
+// later, and so are a few that succeeded, as if their replies had been lost.
+func (k *worker) write(req *api.WriteRequest) *history.Op {
+	if req.RequestId = client.NewRequestID(); k.chance(20) {
+		req.RequestId = fmt.Appendf(nil, "%x", k.rng.Uint64())
+	}
+	op := k.Write(req)
+	abandon := op.Failure == history.Unknown && k.chance(3) && k.abandoned.Add(1) <= maxAbandoned
+	if (op.Failure == history.Unknown && !abandon) || (op.Failure == "" && k.chance(3)) {
+		req.Retry = true
+		k.doubts = append(k.doubts, doubt{req, op.Sent})
+	}
+	if op.Failure == "" && op.Key != nil && k.chance(3) {
+		// An application may use one id for two writes by mistake. The second must not pass for the first.
+		reuse := k.update(req.Table, nil, record{})
+		reuse.Key, reuse.RequestId = req.Key, req.RequestId
+		k.Write(reuse)
+	}
+	return op
+}
+
+func (k *worker) retry() {
+	d := k.doubts[0]
+	k.doubts = k.doubts[1:]
+	if k.now()-d.sent < retryWindow && k.Write(d.req).Failure == history.Unknown {
+		k.doubts = append(k.doubts, d)
+	}
+}
+
+func (k *worker) resolve() {
+	k.Store, k.Timeout = k.Admin(), 10*time.Second
+	for range len(k.doubts) {
+		k.retry()
+	}
+}
+
+// conditional makes a write to a record depend, now and then, on what the record is.
+func (k *worker) conditional(req *api.WriteRequest, id any) *api.WriteRequest {
+	if req.Op == api.WriteRequest_PUT && k.chance(30) {
+		req.IfAbsent = true
+	} else if k.chance(30) {
+		if read := k.Get(req.Table, record{"id": id}); read.Failure == "" {
+			req.IfVersion = &read.Rows[0].Version
+		}
+	}
+	return req
+}
+
+func (k *worker) read() {
+	switch n := k.rng.IntN(2000); {
+	case n == 0:
+		k.Scan(k.Accounts, 50)
+	case n < 600:
+		k.Get(k.Accounts, record{"id": k.rng.Int64N(hotAccounts)})
+	case n < 1200:
+		k.Get(k.Orders, record{"id": k.rng.Int64N(hotOrders)})
+	default:
+		k.Get(k.Orders, k.recent.pick(k.rng).Pick("id"))
+	}
+}
+
+// with returns a copy of a record with some fields set.
+func with(r, set record) record {
+	r = maps.Clone(r)
+	maps.Copy(r, set)
+	return r
+}

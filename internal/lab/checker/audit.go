@@ -1,0 +1,189 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// healthyLagMs is the most lag that P5 calls healthy.
+const healthyLagMs = 2000
+
+func healthy(op *history.Op) bool { return op.LagMs != nil && *op.LagMs <= healthyLagMs }
+
+// checkAudit demands that in the end everything serves, and that each index equals its table.
+func (c *checker) checkAudit() {
+	scans := map[string]*history.Op{}
+	for _, op := range c.ops {
+		switch {
+		case !op.Audit:
+		case !op.Answered():
+			c.violate(Audit, op, "a call failed after every fault was healed")
+		case op.Kind == history.KindScan:
+			scans[op.Table] = op
+		case op.Kind == history.KindQuery && op.Failure == "" && !healthy(op):
+			c.violate(Audit, op, "the lag is not healthy after every fault was healed")
+		}
+	}
+	for _, t := range c.tables {
+		if scans[t.Name] == nil && c.Audited && !t.reused {
+			c.lack(Audit, "the history has no final scan of %s", t.Name)
+		}
+	}
+	for _, x := range c.indexes {
+		if scan := scans[x.Table]; scan != nil && x.dropped == never {
+			c.compare(x, scan)
+		}
+	}
+}
+
+func (c *checker) compare(x *index, scan *history.Op) {
+	type place struct {
+		value string
+		life  *life
+	}
+	rows, finished := map[place]history.Record{}, map[string]bool{}
+	for _, q := range x.pages {
+		if !q.Audit {
+			continue
+		}
+		value := x.value(q.Search.Match)
+		finished[value] = finished[value] || q.Cursor == ""
+		for _, row := range q.Rows {
+			rows[place{value, x.table.life(row.Record)}] = row.Record
+		}
+	}
+	for _, stored := range scan.Rows {
+		e, ok := x.entry(stored.Record)
+		if !ok {
+			continue
+		}
+		at := place{e.value, x.table.life(stored.Record)}
+		if !finished[e.value] {
+			c.violate(Audit, scan, "the audit did not read all of %s in %s", stored.Record.Project(x.Partition...), x.Name)
+			return
+		}
+		if row := rows[at]; !maps.Equal(row.Project(x.shown...), stored.Record.Project(x.shown...)) {
+			c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.story(at.life, scan.Sent, never))
+		}
+		delete(rows, at)
+	}
+	for _, row := range slices.SortedFunc(maps.Values(rows), func(a, b history.Record) int { return strings.Compare(a.String(), b.String()) }) {
+		c.violate(Audit, scan, "%s has %s, and the table does not", x.Name, row)
+	}
+}
+
+// checkProgress fails a run in which too little succeeded: a store that refuses
+// everything, or always reports a vast lag, breaks none of the other checks.
+func (c *checker) checkProgress() {
+	var writes []*history.Op
+	var pages, current int
+	for _, op := range c.ops {
+		if op.Audit || op.Kind == history.KindDrop {
+			continue
+		}
+		if t := c.table(op.Table); t != nil && t.reused {
+			c.tally(reusedName, op)
+			continue
+		}
+		c.count(op)
+		if c.isRandom(op) {
+			continue
+		}
+		if op.IsWrite() {
+			writes = append(writes, op)
+		} else if op.Kind == history.KindQuery && op.Answered() {
+			pages++
+			if healthy(op) {
+				current++
+			}
+		}
+	}
+	if c.MinAnswered == 0 {
+		return
+	}
+	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
+		// Scans are rare, and a share of so few says nothing. The audit demands one.
+		const enoughScans = 10
+		if t := c.Calls[kind]; kind != "new index" && kind != reusedName && (kind != "scan" || t.Sent >= enoughScans) && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
+			c.lack(Progress, "only %d of %d calls of the kind %q were answered", t.Answered, t.Sent, kind)
+		}
+	}
+	if float64(current) < c.MinAnswered*float64(pages) {
+		c.lack(Progress, "only %d of %d pages reported a healthy lag", current, pages)
+	}
+	if share := timeWithWrites(writes); share < c.MinAnswered {
+		c.lack(Progress, "writes succeeded during only %.0f%% of the run", 100*share)
+	}
+}
+
+func (c *checker) isRandom(op *history.Op) bool {
+	t := c.table(op.Table)
+	return t != nil && t.Random
+}
+
+func (c *checker) count(op *history.Op) {
+	kind := string(op.Kind)
+	switch x := c.index(op.Table, op.Index); {
+	case x == nil && c.isRandom(op):
+		kind = "random table"
+	case x == nil:
+	case x.Online:
+		kind = "new index" // It must refuse for a while. The audit demands its answers.
+	case x.Unique:
+		kind = "lookup"
+	case len(op.Search.Tokens) > 0:
+		kind = "token query"
+	}
+	c.tally(kind, op)
+}
+
+// reusedName is the kind of the calls to tables that are dropped and created again.
+const reusedName = "reused name"
+
+func (c *checker) tally(kind string, op *history.Op) {
+	if c.Calls[kind] == nil {
+		c.Calls[kind] = &Tally{Failures: map[history.Failure]int{}}
+	}
+	t := c.Calls[kind]
+	t.Sent++
+	if op.Answered() {
+		t.Answered++
+	}
+	if op.Failure != "" {
+		t.Failures[op.Failure]++
+	}
+}
+
+// timeWithWrites cuts the run into slices, and returns the share in which a write
+// succeeded. Counting calls alone would miss an outage, since failures are slow.
+func timeWithWrites(writes []*history.Op) float64 {
+	if len(writes) == 0 {
+		return 0
+	}
+	start, end := writes[0].Sent, writes[0].Done
+	for _, w := range writes {
+		end = max(end, w.Done)
+	}
+	count := min(100, len(writes)/10+1)
+	width, busy := (end-start)/time.Duration(count)+1, map[time.Duration]bool{}
+	for _, w := range writes {
+		if w.Failure == "" {
+			busy[(w.Done-start)/width] = true
+		}
+	}
+	return float64(len(busy)) / float64(count)
+}
+
+// lack notes a violation that belongs to no one call.
+func (c *checker) lack(p Promise, format string, args ...any) {
+	at := c.Start
+	if len(c.ops) > 0 {
+		at = c.ops[len(c.ops)-1].Done
+	}
+	c.Violations = append(c.Violations, Violation{p, at, fmt.Sprintf(format, args...)})
+}

@@ -1,0 +1,237 @@
+// Package checker holds a history to Ledgerline's promises (docs/promises.md). It
+// was written from the promises and the public API, and imports nothing of the
+// store but that API.
+//
+// Versions put each record's writes in order, and the calls' times bound when
+// each version began and ended (life.go). Keys and unique values go to Porcupine
+// (keys.go, owners.go), and each page is compared with what its records may have
+// been and must have been while it was read (pages.go). A name that is dropped and created
+// again is first split into its lifetimes (lifetimes.go). Wherever a history allows
+// two readings, the checker takes the one that is kinder to the store.
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// Promise names what a violation broke.
+type Promise string
+
+// The design's six promises, and what a run needs for them to mean anything.
+const (
+	P1       Promise = "P1"       // Each key is linearizable, and a write takes effect once.
+	P2       Promise = "P2"       // Ownership of each unique value is linearizable.
+	P3       Promise = "P3"       // A page reflects the writes of its tokens.
+	P4       Promise = "P4"       // Every row matched during the call.
+	P5       Promise = "P5"       // A page is as complete as its lag says.
+	P6       Promise = "P6"       // P2 to P5, for an index built under writes.
+	Paging   Promise = "paging"   // Pages are in order and full, and neither skip nor repeat.
+	Audit    Promise = "audit"    // In the end all serves, and indexes equal tables.
+	Progress Promise = "progress" // Enough succeeded.
+	Contract Promise = "contract" // Replies have the shape that the API gives them.
+)
+
+// Options say what a history must show besides breaking no promise.
+type Options struct {
+	// MinAnswered is the least share of each kind of call that must be answered,
+	// and of the run's time in which writes must succeed.
+	MinAnswered float64
+	// Audited demands an audit: a scan of each table, and for each index the
+	// pages of every value in it.
+	Audited bool
+	// Timeout bounds Porcupine's search for one key or value; by default a
+	// minute. A search that runs out of time is a violation.
+	Timeout time.Duration
+}
+
+// Violation is one broken promise, explained for a person.
+type Violation struct {
+	Promise Promise
+	// At is on the history's clock.
+	At   time.Duration
+	Text string
+}
+
+// Tally counts one kind of call.
+type Tally struct {
+	Sent, Answered int
+	Failures       map[history.Failure]int
+}
+
+// Report is the verdict on a history.
+type Report struct {
+	// Violations are in order of time.
+	Violations []Violation
+	// Start is the time of the first call. Explanations count from it.
+	Start time.Duration
+	Calls map[string]*Tally
+	// Keys and Values went to Porcupine. Open counts the writes whose outcome nobody ever learned.
+	Keys, Values, Rows, Open int
+}
+
+// Err is nil if the history passed, and otherwise explains the first
+// violations of each promise.
+func (r *Report) Err() error {
+	if len(r.Violations) == 0 {
+		return nil
+	}
+	const shown = 3
+	var text strings.Builder
+	counts := map[Promise]int{}
+	for _, v := range r.Violations {
+		if counts[v.Promise]++; counts[v.Promise] <= shown {
+			fmt.Fprintf(&text, "\n%s broken at %s: %s\n", v.Promise, seconds(v.At-r.Start), v.Text)
+		}
+	}
+	return errors.New(strings.TrimPrefix(fmt.Sprint(counts), "map") + " violations\n" + text.String())
+}
+
+// String says how much was checked.
+func (r *Report) String() string {
+	var text strings.Builder
+	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
+		t := r.Calls[kind]
+		fmt.Fprintf(&text, "%-12s %8d sent %8d answered", kind, t.Sent, t.Answered)
+		for _, failure := range slices.Sorted(maps.Keys(t.Failures)) {
+			fmt.Fprintf(&text, "  %s %d", failure, t.Failures[failure])
+		}
+		text.WriteByte('\n')
+	}
+	fmt.Fprintf(&text, "checked %d keys, %d unique values and %d rows; %d writes stayed unknown", r.Keys, r.Values, r.Rows, r.Open)
+	return text.String()
+}
+
+type checker struct {
+	Options
+	*Report
+	ops     []*history.Op // by the time sent
+	tables  []*table
+	indexes []*index
+	tokens  map[string]tokenWrite
+	reused  map[string]bool // request ids
+}
+
+// History checks every promise. It does not change the history.
+func History(h *history.History, options Options) *Report {
+	options.Timeout = cmp.Or(options.Timeout, time.Minute)
+	c := &checker{Options: options, Report: &Report{Calls: map[string]*Tally{}}, tokens: map[string]tokenWrite{}}
+	c.ops = slices.SortedStableFunc(slices.Values(h.Ops), func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
+	if len(c.ops) > 0 {
+		c.Start = c.ops[0].Sent
+	}
+	for _, t := range h.Tables {
+		c.tables = append(c.tables, &table{Table: t, byKey: map[string]*life{}})
+	}
+	for _, x := range h.Indexes {
+		c.indexes = append(c.indexes, newIndex(x, c.table(x.Table)))
+	}
+	c.separateLifetimes()
+	c.sortOut()
+	for _, t := range c.tables {
+		c.checkKeys(t)
+	}
+	c.checkOwners()
+	for _, x := range c.indexes {
+		c.checkPages(x)
+		c.checkIndexable(x)
+	}
+	c.checkInvalid()
+	for _, f := range h.FailedBuilds {
+		c.checkFailure(f)
+	}
+	c.checkAudit()
+	c.checkProgress()
+	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
+	return c.Report
+}
+
+// sortOut hands each operation to the records and the index that it is about.
+func (c *checker) sortOut() {
+	c.reused = reusedIDs(c.ops)
+	for _, op := range c.ops {
+		t, x := c.table(op.Table), c.index(op.Table, op.Index)
+		if fault := malformed(op, t, x, c.reused[op.RequestID]); fault != "" {
+			c.violate(Contract, op, "%s", fault)
+			continue
+		}
+		t.add(op)
+		if x != nil {
+			x.add(op)
+		}
+	}
+}
+
+func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
+	switch op.Failure {
+	case "", history.Overloaded, history.Unavailable, history.Unknown:
+	case history.Duplicate, history.ConditionFailed:
+		if !op.IsWrite() {
+			return "only a write can be refused so"
+		}
+	case history.NotCurrent:
+		if op.Search == nil || len(op.Search.Tokens) == 0 {
+			return "only a query with a token can be not current"
+		}
+	case history.IndexNotReady:
+		if op.Kind == history.KindGet || op.Kind == history.KindScan {
+			return "the call needs no index"
+		}
+	case history.NotFound:
+		if !op.Answered() && (x == nil || !x.Online) {
+			return "the table and its indexes exist"
+		}
+	case history.Invalid:
+		drawn := t != nil && t.Random && (op.IsWrite() || op.Kind == history.KindQuery) // Left to checkInvalid.
+		if !reusedID && !drawn {
+			return "a valid request must not get this error"
+		}
+	default:
+		return "a valid request must not get this error"
+	}
+	switch {
+	case t == nil || (x == nil && (op.Kind == history.KindQuery || op.Kind == history.KindDrop)):
+		return "the history does not define this table or index"
+	case op.Failure != "":
+		return ""
+	case op.IsWrite() && (op.Version == 0 || op.Token == ""):
+		return "a write must return a version and a token"
+	case op.Kind == history.KindUpdate && len(op.Rows) == 0:
+		return "an update must return its record"
+	}
+	whole := x == nil || x.Unique || (op.Search != nil && op.Search.Full)
+	if whole && slices.ContainsFunc(op.Rows, func(r history.Row) bool { return r.Version == 0 }) {
+		return "a whole record must come with its version"
+	}
+	return ""
+}
+
+func (c *checker) table(name string) *table {
+	for _, t := range c.tables {
+		if t.Name == name {
+			return t
+		}
+	}
+	return nil
+}
+
+func (c *checker) index(table, name string) *index {
+	for _, x := range c.indexes {
+		if x.Table == table && x.Name == name {
+			return x
+		}
+	}
+	return nil
+}
+
+// violate notes that op's answer broke a promise.
+func (c *checker) violate(p Promise, op *history.Op, format string, args ...any) {
+	c.Violations = append(c.Violations, Violation{p, op.Done, fmt.Sprintf(format, args...) + "\n  the call:\n    " + c.describe(op)})
+}

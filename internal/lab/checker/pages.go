@@ -1,0 +1,204 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// stay is a stretch of time for which a record kept one entry, as far as anyone saw.
+type stay struct {
+	entry
+	life        *life
+	from, until time.Duration
+}
+
+// mark is how far a walk from page to page has come.
+type mark struct {
+	// position is that of the last row returned, or empty before the first.
+	position string
+	// The cursor is opaque, and may lie beyond that row. A record in between is
+	// skipped wrongly only if it has stood still since this time.
+	since time.Duration
+}
+
+// page is one answer of an index that is not unique.
+type page struct {
+	*history.Op
+	c *checker
+	x *index
+	// since is the time as of which the page claims to be complete.
+	since time.Duration
+	after mark
+	rows  map[*life]history.Record
+	// first and last are the positions of its rows, or empty if it has none.
+	first, last string
+}
+
+func (c *checker) checkPages(x *index) {
+	if x.Unique || x.table == nil {
+		return
+	}
+	stays := findStays(x)
+	marks := map[[2]string]mark{} // by client and cursor
+	for _, op := range x.pages {
+		p := &page{Op: op, c: c, x: x, since: dawn, rows: map[*life]history.Record{}}
+		if op.LagMs != nil {
+			p.since = op.Sent - time.Duration(*op.LagMs)*time.Millisecond
+		}
+		p.after = mark{since: p.since}
+		if op.Search.Cursor != "" {
+			var known bool
+			if p.after, known = marks[[2]string{op.Client, op.Search.Cursor}]; !known {
+				p.after.since = dawn
+			}
+		}
+		p.checkShape()
+		p.checkRows()
+		p.checkComplete(stays[x.value(op.Search.Match)])
+		p.checkTokens()
+		next := mark{p.last, p.since}
+		if p.last == "" {
+			next = mark{p.after.position, min(p.since, p.after.since)}
+		}
+		marks[[2]string{op.Client, op.Cursor}] = next
+		c.Rows += len(op.Rows)
+	}
+}
+
+// findStays returns each value's stays, by position.
+func findStays(x *index) map[string][]*stay {
+	stays := map[string][]*stay{}
+	for _, l := range x.table.lives {
+		var current *stay
+		for _, s := range l.states {
+			e, ok := x.entry(s.Record)
+			if current != nil && (!ok || e != current.entry) {
+				current.until, current = s.from, nil
+			}
+			if ok && current == nil {
+				current = &stay{e, l, s.sure, never}
+				stays[e.value] = append(stays[e.value], current)
+			}
+		}
+	}
+	for _, list := range stays {
+		slices.SortStableFunc(list, func(a, b *stay) int { return strings.Compare(a.position, b.position) })
+	}
+	return stays
+}
+
+// before compares positions in the page's direction.
+func (p *page) before(a, b string) bool {
+	if p.Search.Descending {
+		return a > b
+	}
+	return a < b
+}
+
+// covers reports whether a position is past the last page and not left to the next.
+func (p *page) covers(position string) bool {
+	return (p.after.position == "" || p.before(p.after.position, position)) &&
+		(p.Cursor == "" || (p.last != "" && !p.before(p.last, position)))
+}
+
+// nearCursor reports whether a position may have been passed by the cursor already.
+func (p *page) nearCursor(position string) bool {
+	return p.Search.Cursor != "" && (p.first == "" || p.before(position, p.first))
+}
+
+func (p *page) checkShape() {
+	const defaultLimit = 100
+	if limit := cmp.Or(p.Search.Limit, defaultLimit); len(p.Rows) > limit || (len(p.Rows) < limit && p.Cursor != "") {
+		p.c.violate(Paging, p.Op, "the page has %d rows, but its limit is %d and only the last page may be short", len(p.Rows), limit)
+	}
+	previous := p.after.position
+	for _, row := range p.Rows {
+		l, position := p.x.table.life(row.Record), encode(row.Record, p.x.order)
+		if p.rows[l] != nil {
+			p.c.violate(Paging, p.Op, "the page has %s twice", l.key)
+		} else if previous != "" && !p.before(previous, position) {
+			p.c.violate(Paging, p.Op, "row %s does not come after the row before it, on this page or the last", row.Record)
+		}
+		p.rows[l], previous = row.Record, position
+		p.first, p.last = cmp.Or(p.first, position), position
+	}
+}
+
+// checkRows is P4. Only a row's included fields may trail, and only by the lag.
+func (p *page) checkRows() {
+	for _, row := range p.Rows {
+		l, position := p.x.table.life(row.Record), encode(row.Record, p.x.order)
+		matches := func(r history.Record) bool {
+			e, ok := p.x.match(p.Search, r)
+			return ok && e.position == position
+		}
+		if !l.may(p.Sent, p.Done, matches) || (p.Search.Full && !matches(row.Record)) {
+			p.c.violate(p.x.blame(P4), p.Op, "row %s did not match at any instant of the call%s", row.Record, p.c.story(l, p.Sent, p.Done))
+		} else if !l.may(p.since, p.Done, p.shows(row.Record)) {
+			p.c.violate(p.x.blame(P5), p.Op, "row %s has fields that are older than the lag, or that the record never had%s", row.Record, p.c.story(l, p.since, p.Done))
+		}
+	}
+}
+
+// shows tests whether a row is a picture of a record.
+func (p *page) shows(row history.Record) func(history.Record) bool {
+	return func(r history.Record) bool {
+		return maps.Equal(r, row) || (!p.Search.Full && maps.Equal(row, r.Project(p.x.shown...)))
+	}
+}
+
+// checkComplete is P5, and the rule that paging skips nothing.
+func (p *page) checkComplete(stays []*stay) {
+	low, high := p.after.position, p.last
+	if p.Cursor == "" {
+		high = ""
+	}
+	if p.Search.Descending {
+		low, high = high, low
+	}
+	low = max(low, p.x.prefix(p.Search.Lower))
+	for _, s := range stays[sort.Search(len(stays), func(i int) bool { return stays[i].position >= low }):] {
+		if (high != "" && s.position > high) || !p.x.within(p.Search.Upper, s.entry, -1) {
+			break
+		}
+		since, promise := p.since, p.x.blame(P5)
+		if p.nearCursor(s.position) {
+			since, promise = min(since, p.after.since), Paging
+		}
+		if s.from > since || s.until < p.Done || p.rows[s.life] != nil || !p.covers(s.position) {
+			continue
+		}
+		stood := func(r history.Record) bool { e, ok := p.x.entry(r); return ok && e == s.entry }
+		matches := func(r history.Record) bool { _, ok := p.x.match(p.Search, r); return ok }
+		if s.life.must(p.Sent, p.Done, matches) && s.life.must(since, p.Done, stood) {
+			p.c.violate(promise, p.Op, "the page lacks %s, which has had its place in it since before %s%s",
+				s.life.key, seconds(since-p.c.Start), p.c.story(s.life, since, p.Done))
+		}
+	}
+}
+
+// checkTokens is P3.
+func (p *page) checkTokens() {
+	outside := func(r history.Record) bool {
+		e, ok := p.x.match(p.Search, r)
+		return !ok || !p.covers(e.position) || p.nearCursor(e.position)
+	}
+	for _, token := range p.Search.Tokens {
+		w, ok := p.c.tokens[token]
+		if !ok || w.life.states[w.state].write.Table != p.Table {
+			continue
+		}
+		written, row := w.life.states[w.state], p.rows[w.life]
+		if row == nil && !w.life.maySince(w.state, p.Done, outside) {
+			p.c.violate(p.x.blame(P3), p.Op, "the page lacks %s, though it has the token of version %d%s", w.life.key, written.Version, p.c.story(w.life, written.from, p.Done))
+		} else if row != nil && !w.life.maySince(w.state, p.Done, p.shows(row)) {
+			p.c.violate(p.x.blame(P3), p.Op, "row %s is older than version %d, whose token the query has%s", row, written.Version, p.c.story(w.life, written.from, p.Done))
+		}
+	}
+}

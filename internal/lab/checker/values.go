@@ -1,0 +1,171 @@
+package checker
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// What docs/api.md says of values: their order, their equality and their size in a key.
+
+// The kinds, in their order. The last has none.
+const (
+	nullKind = iota
+	boolKind
+	numberKind
+	textKind
+	bytesKind
+	compoundKind
+)
+
+// encode returns a string that sorts as the values at some paths do, in turn.
+func encode(r history.Record, paths []string) string {
+	var out []byte
+	for _, path := range paths {
+		out = appendValue(out, r.Get(path))
+	}
+	return string(out)
+}
+
+// appendValue writes the kind first. No value's encoding begins with another's.
+func appendValue(out []byte, v any) []byte {
+	switch v := v.(type) {
+	case nil:
+		return append(out, nullKind)
+	case bool:
+		return strconv.AppendBool(append(out, boolKind), v)
+	case int64:
+		return appendNumber(append(out, numberKind), strconv.FormatInt(v, 10))
+	case history.Decimal:
+		return appendNumber(append(out, numberKind), string(v))
+	case string:
+		return appendString(append(out, textKind), v)
+	case history.Bytes:
+		return appendString(append(out, bytesKind), string(v))
+	}
+	return append(out, compoundKind)
+}
+
+func appendString(out []byte, s string) []byte {
+	return append(append(out, strings.ReplaceAll(s, "\x00", "\x00\x01")...), 0, 0)
+}
+
+// appendNumber writes the sign, the place of the first significant digit, and those digits.
+func appendNumber(out []byte, spelling string) []byte {
+	magnitude, negative := strings.CutPrefix(strings.ToLower(spelling), "-")
+	mantissa, exponent, _ := strings.Cut(magnitude, "e")
+	whole, fraction, _ := strings.Cut(mantissa, ".")
+	digits := strings.TrimLeft(whole+fraction, "0")
+	if digits == "" {
+		return append(out, '0')
+	}
+	place := len(digits) - len(fraction)
+	if exponent != "" {
+		shift, _ := strconv.Atoi(exponent)
+		place += shift
+	}
+	start := len(out)
+	out = binary.BigEndian.AppendUint16(append(out, 'p'), uint16(place+1000))
+	out = append(append(out, strings.TrimRight(digits, "0")...), 0)
+	if negative {
+		out[start] = '-'
+		for i := start + 1; i < len(out); i++ {
+			out[i] = ^out[i]
+		}
+	}
+	return out
+}
+
+func isCompound(v any) bool {
+	switch v.(type) {
+	case history.List, history.Map:
+		return true
+	}
+	return false
+}
+
+// compares applies an operator. Values of different kinds are unequal, and have no order.
+func compares(v any, op api.Condition_Op, than any) bool {
+	a, b := string(appendValue(nil, v)), string(appendValue(nil, than))
+	if a[0] != b[0] {
+		return op == api.Condition_NE
+	}
+	return accepts[op][strings.Compare(a, b)+1]
+}
+
+// accepts says whether an operator accepts less, equal and greater.
+var accepts = map[api.Condition_Op][3]bool{
+	api.Condition_EQ: {false, true, false}, api.Condition_NE: {true, false, true},
+	api.Condition_LT: {true, false, false}, api.Condition_LE: {true, true, false},
+	api.Condition_GT: {false, false, true}, api.Condition_GE: {false, true, true},
+}
+
+// passes applies a filter. A condition must hold for every value at its path, or for null if there is none.
+func passes(filter []history.Condition, r history.Record) bool {
+	for _, c := range filter {
+		for path, than := range c.Than {
+			values := r.At(path)
+			if len(values) == 0 {
+				values = []any{nil}
+			}
+			for _, v := range values {
+				if !compares(v, c.Op, than) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// cases returns the least and the greatest of the runes that differ from r only in case.
+func cases(r rune) (least, greatest rune) {
+	least, greatest = r, r
+	for c := unicode.SimpleFold(r); c != r; c = unicode.SimpleFold(c) {
+		least, greatest = min(least, c), max(greatest, c)
+	}
+	return least, greatest
+}
+
+func leastCase(r rune) rune {
+	least, _ := cases(r)
+	return least
+}
+
+// maxEntryKeyBytes is the API's limit on an entry's key.
+const maxEntryKeyBytes = 4096
+
+// size bounds what some values count in a key. The API leaves open the size of
+// a number, and of text whose case is ignored.
+type size struct{ least, most int }
+
+func (s *size) add(r history.Record, paths []string, ignoreCase bool) {
+	const largestNumber = 23
+	exactly := func(n int) { s.least, s.most = s.least+n, s.most+n }
+	overhead := func(content string) int { return 2 + strings.Count(content, "\x00") + strings.Count(content, "\x01") }
+	for _, path := range paths {
+		switch v := r.Get(path).(type) {
+		case bool:
+			exactly(1)
+		case int64, history.Decimal:
+			s.least, s.most = s.least+1, s.most+largestNumber
+		case history.Bytes:
+			exactly(len(v) + overhead(string(v)))
+		case string:
+			exactly(overhead(v))
+			if !ignoreCase {
+				exactly(len(v))
+				continue
+			}
+			for _, c := range v {
+				least, greatest := cases(c)
+				s.least, s.most = s.least+utf8.RuneLen(least), s.most+utf8.RuneLen(greatest)
+			}
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// calmPlots go by the seed's last two digits. Each has a single fault that lasts
+// long, and so can demand that the cluster serves meanwhile.
+var calmPlots = map[uint64]func(*workload){7: (*workload).outage, 8: (*workload).brokenLink, 58: (*workload).brokenLink}
+
+// leasesOver is longer than a base shard waits for a silent index shard.
+const leasesOver = 4 * time.Second
+
+// outage has an index shard down for minutes, which costs as much as twenty other schedules. All writes
+// that need no claim there succeed meanwhile, and afterwards the index is rebuilt only if the change log is short.
+func (l *workload) outage() {
+	x, length := oneOf(l.schedule, l.open, l.open, l.byEmail), between(l.schedule, 2*time.Minute, 4*time.Minute)
+	build := func() *api.Index { return topology.IndexNamed(l.view.TableNamed(x.Table), x.Name) }
+	l.pause *= 5
+	l.start(length)
+	l.sleep(l.upTo(3 * time.Second))
+
+	before := build()
+	l.silenced = oneOf(l.schedule, before.Ranges...).Shard
+	l.note("for %v: shard %d is down", length, l.silenced)
+	l.stats.Faults++
+	l.writeThroughout(length)
+
+	l.silenced = 0
+	l.sleep(leasesOver)
+	if l.settle("after the outage") && build().Build != before.Build {
+		if l.stats.Rebuilds++; l.maxLogBytes == 0 {
+			l.fail("index %s was rebuilt, and should have caught up", x.Name)
+		}
+	}
+}
+
+// writeThroughout allows each leader of a base shard to hold a write up once, for a lease. That may come
+// late: an idle index leader goes on fetching from its own node until its log first sticks.
+func (l *workload) writeThroughout(length time.Duration) {
+	c, heldUp := l.newClient("writer"), map[[2]uint64]bool{}
+	c.timeout = leasesOver
+	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
+		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
+		req.IfAbsent = false
+		table := l.view.TableNamed(orders)
+		home := schema.RecordShard(table, must(schema.WriteKey(table, req)))
+		c.write(req, func(reply *api.WriteReply) {
+			// The last try, which is the last call in the history.
+			try := l.history.Ops[len(l.history.Ops)-1]
+			leader := [2]uint64{uint64(home), l.truths[home].term}
+			slow := try.Done-try.Sent > time.Second
+			if reply == nil || slow && heldUp[leader] {
+				l.fail("a write failed or was held up again while shard %d was down, and needs no claim there", l.silenced)
+			}
+			done, heldUp[leader] = true, heldUp[leader] || slow
+		})
+		l.await("a write", func() bool { return done })
+	}
+}
+
+// brokenLink cuts two machines apart, one way or both. Once leaders and detours are found, every call must be answered.
+func (l *workload) brokenLink() {
+	a, length, both := l.victim(), between(l.schedule, 10*time.Second, 20*time.Second), l.chance(70)
+	b := l.othersThan(a)[0]
+	l.start(time.Second)
+	l.sleep(2 * time.Second)
+	l.settle("before the cut")
+	l.stats.Faults++
+	l.cut("the link from "+a.String()+" to "+b.String()+" is cut", length, func(from, to *machine) bool { return from == a && to == b || both && from == b && to == a })
+	end := l.now + length
+	l.sleep(leasesOver)
+
+	c := l.newClient("patient")
+	c.timeout = leasesOver
+	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
+		var last *history.Op
+		done := func() { last = l.history.Ops[len(l.history.Ops)-1] }
+		switch x := oneOf(l.schedule, l.open, l.byEmail); l.rand.IntN(4) {
+		case 0:
+			c.write(l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)}), func(*api.WriteReply) { done() })
+		case 1:
+			c.write(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), func(*api.WriteReply) { done() })
+		default:
+			c.walk(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), 1, done)
+		}
+		if !l.await("a call", func() bool { return last != nil }) {
+			return
+		}
+		// Pushes take no detour, and a short change log may not last from one fetch to the next.
+		if fellOff := l.maxLogBytes != 0 && last.Failure == history.IndexNotReady; !last.Answered() && !fellOff {
+			l.fail("a %s failed while one link was cut: %s", last.Kind, last.Message)
+		}
+	}
+}
+
+// withoutSilenced takes from a frame what is to or from the shard that is down.
+func (w *world) withoutSilenced(data []byte) []byte {
+	if w.silenced == 0 {
+		return data
+	}
+	var frame wire.Frame
+	wire.MustDecode(&frame, data)
+	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool { return e.ToShard == w.silenced || e.FromShard == w.silenced })
+	return wire.Encode(&frame)
+}

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// strayKey is one that no machine reads, so that only a consistency check can notice it.
+var strayKey = []byte("\xffstray")
+
+// alterState gives one of the suspect's replicas a key that the others lack. The replica
+// will give up its state, so this is the act's loss. A crash or a snapshot may undo it first.
+func (w *world) alterState() {
+	id, p := oneOf(w.schedule, w.view.Shards()...).Id, w.suspect.process
+	if p == nil || p.replicas[id] == nil {
+		return
+	}
+	w.note("the replica of shard %d on %s is altered", id, w.suspect)
+	w.truths[id].altered = true
+	p.replicas[id].stray = true
+	if w.chance(50) {
+		w.operator.call(id, checkRequest(id, nil), func(_ history.Call, _ *wire.Reply, _ error) {})
+	}
+}
+
+func checkRequest(shard uint32, cursor []byte) *wire.Request {
+	return &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: &api.CheckReplicasRequest{Shard: shard, Cursor: cursor}}}
+}
+
+// watchVerdicts fails the schedule at a difference that no fault made, though the cluster would mend it.
+func (p *process) watchVerdicts(id uint32, e *raftpb.Entry) {
+	for data := e.Data; len(data) > 0 && e.GetType() == raftpb.EntryNormal; {
+		command, n := protowire.ConsumeBytes(data)
+		data = data[n:]
+		if len(command) == 0 || command[0] != 0 {
+			continue
+		}
+		check := &wire.CheckCommand{}
+		wire.MustDecode(check, command[1:])
+		if result := check.Verdict.GetResult(); result.Differs() && !p.truths[id].altered {
+			p.fail("checksums of shard %d differ: %v", id, result)
+		}
+	}
+}
+
+// compareReplicas checks shards from end to end, until all the replicas that run are found alike.
+func (w *world) compareReplicas(chosen func(*truth) bool) bool {
+	c, left := w.newClient("comparer"), 0
+	c.timeout = 4 * time.Second
+	runs := func(node uint32) bool { return w.processOf(node) != nil }
+	var check func(id uint32, cursor []byte)
+	check = func(id uint32, cursor []byte) {
+		c.call(id, checkRequest(id, cursor), func(_ history.Call, reply *wire.Reply, err error) {
+			switch result := reply.GetCheckReplicas(); {
+			case w.view.Shard(id) == nil:
+				left--
+			case result.GetNoMajority() && len(result.Absent) > 0 && !slices.ContainsFunc(result.Absent, runs):
+				left-- // Only the replica that is gone could have decided.
+			case err != nil || result.Differs() || slices.ContainsFunc(result.Absent, runs):
+				w.after(pollInterval, func() { check(id, cursor) })
+			case len(result.Cursor) > 0:
+				check(id, result.Cursor)
+			default:
+				left--
+				w.stats.Compared++
+				w.checkStrays(id, result.Compared)
+			}
+		})
+	}
+	for _, s := range w.view.Shards() {
+		if chosen(w.truths[s.Id]) {
+			left++
+			check(s.Id, nil)
+		}
+	}
+	return left == 0 || w.await("the replicas to be found alike", func() bool { return left == 0 }) && w.settle("after the replicas were compared")
+}
+
+// checkStrays looks for itself. A snapshot from the altered replica can give the key to all.
+func (w *world) checkStrays(id uint32, nodes []uint32) {
+	has := map[bool]bool{}
+	for _, node := range nodes {
+		if p := w.processOf(node); p != nil && p.replicas[id] != nil {
+			has[p.replicas[id].space.Committed().Get(strayKey) != nil] = true
+		}
+	}
+	if len(has) > 1 {
+		w.fail("a check missed the altered replica of shard %d", id)
+	}
+}

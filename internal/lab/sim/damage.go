@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The faults that change a part of the suspect's disk. Like those of disks.go, an act has at most one.
+// The engine here has no files, so it suffers what a real one is left with after its repairs.
+
+const sectorBytes = 512
+
+func (w *world) damageDisk() {
+	w.stats.Damaged++
+	oneOf(w.schedule, w.damageLog, w.damageLog, w.damageRunningLog, w.damageTwoLogs, w.damageEngine, w.damageEngine, w.mixAges, w.mixAges)()
+}
+
+// strikeLater stops the suspect after a while, and has its disk harmed. Often it sets oldDisk's trap first.
+func (w *world) strikeLater(age time.Duration, harm func(*disk)) {
+	m, others, trap := w.suspect, w.othersThan(w.suspect), w.chance(50)
+	if trap {
+		head := w.upTo(age)
+		w.during(head, func() { others[0].takeAway(age - head) })
+	}
+	w.during(age, func() {
+		if trap {
+			others[1].takeAway(time.Second + w.upTo(longest))
+		}
+		m.keepDown(w.upTo(time.Second), w.chance(50))
+		m.disk.used = map[uint64]bool{} // It may lose whole replicas.
+		harm(m.disk)
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+age)
+}
+
+func (w *world) damageLog() {
+	w.strikeLater(w.upTo(4*time.Second), func(d *disk) {
+		names, _ := d.files.List("log")
+		if len(names) == 0 {
+			return // It has yet to join.
+		}
+		slices.Sort(names)
+		name := "log/" + oneOf(w.schedule, oneOf(w.schedule, names...), names[len(names)-1])
+		content := readFile(d.files, name)
+		switch how := w.rand.IntN(10); {
+		case how == 0:
+			w.note("%s loses its whole log", w.suspect)
+			mustDo(d.files.RemoveAll("log"))
+		case how == 1 || len(content) == 0:
+			w.note("%s loses %s", w.suspect, name)
+			mustDo(d.files.Remove(name))
+		case how <= 3:
+			w.note("%s of %s is cut short", name, w.suspect)
+			writeFile(d.files, name, content[:w.usedOffset(content)])
+		case how <= 5:
+			w.note("%s of %s loses a sector", name, w.suspect)
+			at := w.usedOffset(content) / sectorBytes * sectorBytes
+			clear(content[at:min(at+sectorBytes, len(content))])
+			writeFile(d.files, name, content)
+		default:
+			w.suspect.flipLogBit(d)
+		}
+		syncDir(d.files, "/")
+		syncDir(d.files, "log")
+	})
+}
+
+// damageRunningLog ends with a restart, or the damage might lie unseen until another disk is lost.
+func (w *world) damageRunningLog() {
+	m := w.suspect
+	d := m.disk
+	for range between(w.schedule, 1, 5) {
+		m.flipLogBit(d)
+	}
+	w.strikeLater(w.upTo(longest), func(*disk) {})
+}
+
+// damageTwoLogs goes beyond one disk at a time. It is done only if every entry that is lost has a copy in some log.
+func (w *world) damageTwoLogs() {
+	pair := []*machine{w.suspect, w.othersThan(w.suspect)[0]}
+	age := time.Second + w.upTo(3*time.Second)
+	if w.chance(60) {
+		w.othersThan(w.suspect)[0].takeAway(age)
+	}
+	w.inject(age, func() {
+		for _, m := range pair {
+			m.keepDown(w.upTo(time.Second), w.chance(50))
+		}
+		for range 20 {
+			images := map[*machine]*disk{}
+			for _, m := range w.machines {
+				images[m] = m.image()
+			}
+			for _, m := range pair {
+				m.flipLogBit(images[m])
+			}
+			if w.canMend(images) {
+				w.note("the last flips stay")
+				w.stats.DamagedPairs++
+				for _, m := range pair {
+					m.disk.files = images[m].files
+				}
+				return
+			}
+		}
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+age)
+}
+
+func (w *world) canMend(images map[*machine]*disk) bool {
+	byShard := map[uint32][]*raftlog.Log{}
+	for _, m := range w.machines {
+		if m.disk.node == 0 || m == w.absentee {
+			continue
+		}
+		sound := w.openLogs(m.image())
+		logs := w.openLogs(&disk{files: images[m].files.CrashClone(vfs.CrashCloneCfg{})})
+		if m.process == nil && len(logs.Damage()) == len(sound.Damage()) && !slices.Equal(logFiles(images[m]), logFiles(m.image())) {
+			return false // It may pass for a torn write.
+		}
+		for _, l := range logs.Logs() {
+			if l.ID() == 0 {
+				continue // It is the node's own.
+			}
+			if l.Doubtful() {
+				return false
+			}
+			var meta wire.ReplicaMeta
+			wire.MustDecode(&meta, l.Meta())
+			byShard[meta.Shard] = append(byShard[meta.Shard], l)
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		for _, l := range byShard[shard] {
+			hole, holed := l.Hole()
+			lends := func(other *raftlog.Log) bool { return len(other.Lend(hole, 1<<30)) == int(hole.Last-hole.First+1) }
+			if holed && !slices.ContainsFunc(byShard[shard], lends) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (w *world) damageEngine() {
+	m := w.suspect
+	if p := m.process; p != nil && w.chance(60) {
+		// A snapshot gives the engine something to go back into the middle of.
+		shard := oneOf(w.schedule, w.view.Shards()...).Id
+		p.do(func() { p.host.Rebuild(shard, "a fault") })
+	}
+	w.strikeLater(time.Second+w.upTo(3*time.Second), func(d *disk) {
+		spaces := d.engine.Spaces()
+		if len(spaces) == 0 || w.chance(70) {
+			w.note("the engine of %s goes back", m)
+			d.engine.GoBack(w.rand)
+			return
+		}
+		w.note("the engine of %s loses a space", m)
+		d.engine.Drop(oneOf(w.schedule, spaces...))
+		d.engine.Flush()
+	})
+}
+
+// mixAges makes what a copy of a running node's directory can be, and worse.
+func (w *world) mixAges() {
+	old := w.suspect.copyDisk()
+	w.strikeLater(w.upTo(4*time.Second), func(d *disk) {
+		if old.node != d.node {
+			return // It has joined since.
+		}
+		parts := between(w.schedule, 1, 6)
+		w.note("%s gets back its older log: %v, engine: %v, view: %v", w.suspect, parts&1 != 0, parts&2 != 0, parts&4 != 0)
+		if parts&1 != 0 {
+			d.files = old.files
+		}
+		if parts&2 != 0 {
+			d.engine = old.engine
+		}
+		if parts&4 != 0 {
+			d.view = old.view
+		}
+	})
+}
+
+func (m *machine) flipLogBit(d *disk) {
+	names := logNames(d)
+	if len(names) == 0 {
+		return
+	}
+	name := oneOf(m.schedule, names...)
+	content := readFile(d.files, name)
+	at := m.usedOffset(content)
+	m.note("a bit flips at %d in %s of %s", at, name, m)
+	file := must(d.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
+	must(file.WriteAt([]byte{content[at] ^ 1<<m.rand.IntN(8)}, int64(at)))
+	mustDo(errors.Join(file.Sync(), file.Close()))
+}
+
+// usedOffset draws an offset before a segment's padding. Salts are random, so it must not depend on a byte's value.
+func (w *world) usedOffset(content []byte) int {
+	const run = 64
+	used := len(content)
+	for used > run && !slices.ContainsFunc(content[used-run:used], func(b byte) bool { return b != 0 }) {
+		used -= run
+	}
+	return w.rand.IntN(used)
+}
+
+func logNames(d *disk) (names []string) {
+	all, _ := d.files.List("log") // A disk that has yet to join has none.
+	for _, name := range all {
+		if strings.HasSuffix(name, ".log") && len(readFile(d.files, "log/"+name)) > 0 {
+			names = append(names, "log/"+name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func logFiles(d *disk) (contents []string) {
+	for _, name := range logNames(d) {
+		contents = append(contents, string(readFile(d.files, name)))
+	}
+	return contents
+}
+
+// restartIfDamaged is deferred wherever a node's code runs. A real node that meets damage restarts itself.
+func (p *process) restartIfDamaged() {
+	switch cause := recover().(type) {
+	case nil:
+	case error:
+		if !errors.Is(cause, raftlog.ErrCorrupt) {
+			panic(cause)
+		}
+		p.note("%s finds damage: %v", p.machine, cause)
+		p.machine.crash(false)
+		p.machine.boot()
+	default:
+		panic(cause)
+	}
+}
+
+func readFile(files vfs.FS, name string) []byte {
+	file := must(files.Open(name))
+	defer file.Close()
+	return must(io.ReadAll(file))
+}
+
+func writeFile(files vfs.FS, name string, content []byte) {
+	file := must(files.Create(name, vfs.WriteCategoryUnspecified))
+	must(file.Write(content))
+	mustDo(errors.Join(file.Sync(), file.Close()))
+}
+
+func syncDir(files vfs.FS, name string) {
+	if dir, err := files.OpenDir(name); err == nil {
+		mustDo(errors.Join(dir.Sync(), dir.Close()))
+	}
+}
+
+func mustDo(err error) { must(0, err) }

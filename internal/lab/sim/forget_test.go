@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/checker"
+)
+
+// Each replica in turn gives up its state under load, the leader's too. Some nodes crash before the snapshot comes.
+func TestAReplicaThatGivesUpItsStateIsRebuilt(t *testing.T) {
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed)
+		load := newWorkload(w)
+		load.createTables()
+		w.settle("at the start")
+		load.start(time.Second)
+		s := oneOf(w.schedule, w.view.Shards()...)
+		for _, member := range s.Members {
+			m := w.homes[member.Node]
+			m.process.do(func() { m.process.host.Rebuild(s.Id, "a test") })
+			w.sleep(w.upTo(time.Second))
+			if seed%2 == 0 {
+				m.crash(true)
+				m.boot()
+			}
+			w.sleep(2 * time.Second)
+			w.rest()
+			if seed%2 == 1 && m.process.host.Stats().SnapshotsInstalled == 0 {
+				w.fail("%s took no snapshot", m)
+			}
+			if _, replicas := m.process.host.Reports(); len(m.disk.engine.Spaces()) > replicas {
+				w.fail("%s keeps the state that it gave up", m)
+			}
+		}
+		load.stopped = true
+		w.await("the clients to finish", func() bool { return load.running == 0 })
+		if err := checker.History(&w.history, checker.Options{}).Err(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// plainWorld is a cluster with no faults but those that the test makes.
+func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
+	w := &world{schedule: newSchedule(seed, Story{}), homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
+		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
+		retainBytes: 1 << 20, snapshotChunkBytes: 256,
+	}}
+	for _, f := range adjust {
+		f(&w.settings)
+	}
+	t.Cleanup(func() {
+		if w.err != nil {
+			t.Errorf("seed %d: %v", seed, w.err)
+		}
+	})
+	w.found()
+	return w
+}

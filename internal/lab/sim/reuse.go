@@ -1,0 +1,314 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Beside the shop, one table and its index are dropped and created again without
+// end, mostly just after some of their shards have been cut off. Their clients go
+// by the copies of the catalog that their own nodes have, however old.
+
+const (
+	trials     = "trials" // id, email, kind
+	trialIndex = "by_email"
+	trialKeys  = 4
+	// longestCutOff is long enough for any patience to run out, and for the name to be used again after that.
+	longestCutOff = 10 * time.Second
+)
+
+// reuser is the operator who does that. It makes one change at a time.
+type reuser struct {
+	*workload
+	emails   int
+	visitors []*visitor
+	token    string // that of the latest write, whichever table took it
+}
+
+func (l *workload) reuseNames() {
+	r := &reuser{workload: l, emails: oneOf(l.schedule, 3, 5, 12)}
+	l.running++
+	r.createTable(func() {
+		for i, m := range l.machines {
+			l.running++
+			v := &visitor{reuser: r, client: l.newClient(fmt.Sprint("v", i)), home: m, seen: l.view, refresh: oneOf(l.schedule, 100, 100, 5)}
+			r.visitors = append(r.visitors, v)
+			v.loop()
+		}
+		r.next()
+	})
+}
+
+func (r *reuser) next() {
+	r.after(r.upTo(2*time.Second), func() {
+		table := r.view.TableNamed(trials)
+		switch x := topology.IndexNamed(table, trialIndex); {
+		case r.stopped:
+			r.running--
+		case r.view.Version < r.altered:
+			r.next()
+		case (x == nil || x.State == api.Index_FAILED) && r.chance(80):
+			r.createIndex(r.next)
+		case x != nil && x.State != api.Index_READY && r.chance(70):
+			r.next()
+		case x != nil && r.chance(60):
+			r.drop(trialIndex, slices.Concat(x.Ranges, x.Ranges, table.Ranges), r.createIndex)
+		default:
+			r.drop("", slices.Concat(table.Ranges, x.GetRanges()), r.createTable)
+		}
+	})
+}
+
+// change records a change from its first try to its acknowledgement.
+func (r *reuser) change(req *api.AlterRequest, describe func(history.Call) *history.Op, done func()) {
+	call := history.Call{Client: r.operator.name, Sent: r.now}
+	r.operator.alter(req, func() {
+		call.Done = r.now
+		r.operator.record(describe(call))
+		done()
+	})
+}
+
+func (r *reuser) createTable(done func()) {
+	create := &api.CreateTable{Name: trials, Key: []string{"id"}, Shards: uint32(between(r.schedule, 1, 2))}
+	r.change(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func(call history.Call) *history.Op {
+		return history.CreateTable(call, history.Table{Name: trials, Key: create.Key}, nil)
+	}, done)
+}
+
+// createIndex varies the definition, so that the old index's answers are wrong for the new one.
+func (r *reuser) createIndex(done func()) {
+	def := &api.IndexDefinition{Partition: []string{"email"}, Unique: r.chance(60), Shards: uint32(between(r.schedule, 1, 2))}
+	if r.chance(25) {
+		def.Where = fields{"kind": "a"}.Encode()
+	}
+	create := &api.CreateIndex{Name: &api.IndexName{Table: trials, Index: trialIndex}, Definition: def}
+	r.change(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}, func(call history.Call) *history.Op {
+		return history.CreateIndex(call, history.Definition(trials, trialIndex, def), nil)
+	}, done)
+}
+
+// drop drops the index, or else the table, and creates it again: after a pause, or while the drop is still pending.
+func (r *reuser) drop(index string, ranges []*api.Range, create func(done func())) {
+	req := &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: trials}}
+	if index != "" {
+		req.Change = &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: trials, Index: index}}
+	}
+	shard, source := oneOf(r.schedule, ranges...).Shard, oneOf(r.schedule, r.view.TableNamed(trials).Ranges...).Shard
+	switch n := r.rand.IntN(100); {
+	case n < 45:
+		r.inject(0, func() { r.cutOffMajority(shard) })
+	case n < 80:
+		r.inject(0, func() { r.strand(shard, source) })
+	}
+
+	dropped, eager := false, r.chance(30)
+	begun := func() bool {
+		table := r.view.TableNamed(trials)
+		return table.GetDropping() || index != "" && topology.Dropping(topology.IndexNamed(table, index))
+	}
+	r.after(r.upTo(time.Second), func() {
+		r.change(req, func(call history.Call) *history.Op { return history.Drop(call, trials, index, nil) }, func() {
+			r.stats.Drops++
+			dropped = true
+			r.rush()
+		})
+		r.once(func() bool { return dropped || eager && begun() }, func() {
+			r.after(between(r.schedule, 0, oneOf(r.schedule, 10*time.Millisecond, time.Second)), func() {
+				create(func() { r.once(func() bool { return dropped }, r.next) })
+			})
+		})
+	})
+}
+
+// rush has every visitor make a few calls at once, for what outlives a drop may not do so for long.
+func (r *reuser) rush() {
+	for _, v := range slices.Repeat(r.visitors, 4) {
+		r.running++
+		v.visit(func() { r.running-- })
+	}
+}
+
+// once calls then as soon as it finds that something holds.
+func (r *reuser) once(holds func() bool, then func()) {
+	if holds() {
+		then()
+	} else {
+		r.after(20*time.Millisecond, func() { r.once(holds, then) })
+	}
+}
+
+// holders returns the machines that have a shard, in any order.
+func (w *world) holders(shard uint32) (all []*machine) {
+	for _, m := range w.view.Shard(shard).GetMembers() {
+		if home := w.homes[m.Node]; home != nil {
+			all = append(all, home)
+		}
+	}
+	w.rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// cutOffMajority lets a shard serve on, out of the catalog's reach if that can be done.
+func (w *world) cutOffMajority(shard uint32) {
+	all, catalog := w.holders(shard), w.holders(api.CatalogShard)
+	if len(all) == 0 {
+		return
+	}
+	inCatalog := func(m *machine) bool { return slices.Contains(catalog, m) }
+	others := slices.DeleteFunc(slices.Clone(all), inCatalog)
+	side := append(others, slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return !inCatalog(m) })...)[:len(all)/2+1]
+	d := between(w.schedule, time.Second, longestCutOff)
+	w.cut(fmt.Sprint(side, ", a majority of shard ", shard, ", are cut off"), d, func(from, to *machine) bool {
+		return slices.Contains(side, from) != slices.Contains(side, to)
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+d)
+}
+
+// strand leaves one of a shard's replicas in touch with nobody but another shard's leader, so it hears of little and can still ask.
+func (w *world) strand(shard, other uint32) {
+	all, t := w.holders(shard), w.truths[other]
+	if len(all) == 0 || t == nil || t.term == 0 {
+		return
+	}
+	contact, m := t.leader().machine, all[0]
+	if m == contact {
+		m = all[len(all)-1]
+	}
+	w.cut(fmt.Sprint(m, " reaches only ", contact), between(w.schedule, time.Second, longest), func(from, to *machine) bool {
+		return (from == m || to == m) && from != contact && to != contact
+	})
+}
+
+// visitor is a client beside one machine, which finds its shards by name as the real one does.
+type visitor struct {
+	*reuser
+	client *client
+	home   *machine
+	// Before so many calls in a hundred, seen becomes the home's copy of the catalog.
+	seen    *topology.View
+	refresh int
+}
+
+func (v *visitor) loop() {
+	if v.stopped {
+		v.running--
+		return
+	}
+	v.visit(func() { v.after(v.upTo(time.Second), v.loop) })
+}
+
+func (v *visitor) visit(next func()) {
+	if p := v.home.process; p != nil && p.host.View().Version > v.seen.Version && v.chance(v.refresh) {
+		v.seen = p.host.View()
+	}
+	key, email := fields{"id": v.rand.Int64N(trialKeys)}, fields{"email": fmt.Sprint("e", v.rand.IntN(v.emails))}
+	switch n := v.rand.IntN(100); {
+	case n < 30:
+		email["kind"] = oneOf(v.schedule, "a", "a", "b")
+		v.write(v.newWrite(api.WriteRequest_PUT, trials, key, email), maxWriteTries, next)
+	case n < 38:
+		v.write(v.newWrite(api.WriteRequest_DELETE, trials, key, nil), maxWriteTries, next)
+	case n < 55:
+		v.get(&api.GetRequest{Table: trials, Key: key.Encode()}, next)
+	default:
+		v.query(&api.QueryRequest{Table: trials, Index: trialIndex, Match: email.Encode(), Tokens: strings.Fields(v.token)}, next)
+	}
+}
+
+// locator finds a request's shard in a table, or says why there is none.
+type locator func(*api.Table) (uint32, *api.Error)
+
+// call believes its own copy unless that refuses, which only the catalog's can do for good.
+func (v *visitor) call(req *wire.Request, locate locator, done func(history.Call, *wire.Reply, error)) {
+	call := history.Call{Client: v.client.name, Sent: v.now}
+	finish := func(_ history.Call, reply *wire.Reply, err error) {
+		call.Done = v.now
+		done(call, reply, err)
+	}
+	send := func(view *topology.View) *api.Error {
+		table, refusal := view.ServingTable(trials)
+		if refusal != nil {
+			return refusal
+		}
+		shard, refusal := locate(table)
+		if refusal != nil {
+			return refusal
+		}
+		members := view.Shard(shard).Members
+		v.client.leaders[shard] = oneOf(v.schedule, members...).Node
+		if node := v.home.disk.node; slices.ContainsFunc(members, func(m *api.Member) bool { return m.Node == node }) {
+			v.client.leaders[shard] = node
+		}
+		v.client.call(shard, req, finish)
+		return nil
+	}
+	if send(v.seen) == nil {
+		return
+	}
+	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{}}}
+	v.client.call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: read}}, func(_ history.Call, reply *wire.Reply, err error) {
+		if err != nil {
+			finish(call, nil, api.Errorf(api.Error_UNAVAILABLE, "the catalog did not answer"))
+		} else if refusal := send(new(topology.View).Apply(reply.GetCatalog().Delta)); refusal != nil {
+			finish(call, nil, refusal)
+		}
+	})
+}
+
+func (v *visitor) write(req *api.WriteRequest, tries int, done func()) {
+	locate := func(t *api.Table) (uint32, *api.Error) {
+		return schema.RecordShard(t, must(schema.WriteKey(t, req))), nil
+	}
+	v.call(&wire.Request{Op: &wire.Request_Write{Write: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
+		if refusal := asRefusal(err); refusal != nil && req.Retry && !refusal.Logged {
+			err = errNoReply // It says nothing of the earlier tries.
+		}
+		op := history.Write(call, req, reply.GetWrite(), err)
+		v.client.record(op)
+		if err == nil {
+			v.token = op.Token
+		}
+		if op.Failure != history.Unknown || tries == 0 {
+			done()
+			return
+		}
+		req.Retry = true
+		v.after(v.upTo(400*time.Millisecond), func() { v.write(req, tries-1, done) })
+	})
+}
+
+func (v *visitor) get(req *api.GetRequest, done func()) {
+	locate := func(t *api.Table) (uint32, *api.Error) {
+		return schema.RecordShard(t, must(schema.ExactKey(t, req.Key))), nil
+	}
+	v.call(&wire.Request{Op: &wire.Request_Get{Get: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
+		v.client.record(history.Get(call, req, reply.GetGet(), err))
+		done()
+	})
+}
+
+func (v *visitor) query(req *api.QueryRequest, done func()) {
+	locate := func(t *api.Table) (uint32, *api.Error) {
+		x, refusal := topology.ServingIndex(t, trialIndex)
+		if refusal != nil {
+			return 0, refusal
+		}
+		if x.State != api.Index_READY {
+			return 0, api.Errorf(api.Error_INDEX_NOT_READY, "the index is %v", x.State)
+		}
+		return schema.BucketShard(x.Ranges, must(schema.NewIndex(t, x.Definition).Value(req.Match)), 0), nil
+	}
+	v.call(&wire.Request{Op: &wire.Request_Query{Query: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
+		v.client.record(history.Query(call, req, reply.GetQuery(), err))
+		done()
+	})
+}

@@ -1,0 +1,296 @@
+// Package sim runs a whole cluster in one goroutine, under faults drawn from a
+// seed, and holds it to the promises.
+//
+// The host, Raft, the log and the catalog, base and index machines are the real
+// ones. The clock, the network, the disks and the clients are fakes, so a seed
+// decides everything, and a failure replays exactly:
+//
+//	go test ./internal/lab/sim -run Schedules -schedules 100000   # search
+//	go test ./internal/lab/sim -run Schedules -first 17 -story    # tell what seed 17 does
+//
+// A schedule fails if
+//
+//   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);
+//   - a lease vouches for an entry that is removed without a mark (leases.go);
+//   - replicas' checksums differ though no fault altered one, or agree though one did (consistency.go);
+//   - the clients' history breaks a promise (package checker); or
+//   - after the faults end, the cluster does not settle: every shard led and
+//     replicated, every build ended, no intent left, each index equal to its table.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/checker"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
+)
+
+const (
+	maxMachines = 6
+	// patience is how long a cluster without faults may take to settle.
+	patience = 45 * time.Second
+	// healthyLag is what P5 allows.
+	healthyLag = 2 * time.Second
+)
+
+// Result is how one schedule went.
+type Result struct {
+	Err error
+	// Digest is the same for runs in which the same things happened at the same times.
+	Digest uint64
+	Stats
+}
+
+// Stats shows that schedules do what they are meant to.
+type Stats struct {
+	Time                                 time.Duration
+	Calls, Answered, Attested            int
+	Faults, OldDisks, LaterActs          int
+	Elections, Snapshots, Moves, Spreads int
+	Builds, FailedBuilds, Rebuilds       int
+	Damaged, DamagedPairs                int
+	Compared, Differences, Fives         int
+	Drops, Upgrades, TooOld              int
+	Random                               RandomStats
+}
+
+// Add sums up two runs.
+func (s *Stats) Add(t Stats) {
+	*s = Stats{
+		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.Attested + t.Attested, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
+		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
+		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
+		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
+		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
+		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
+		s.Random.plus(t.Random),
+	}
+}
+
+// world is one schedule's cluster, with everything around it.
+type world struct {
+	*schedule
+	settings
+	machines []*machine
+	homes    map[uint32]*machine // by node
+	// act counts the times that the cluster has been repaired, and then hurt again.
+	act int
+	// suspect is the one machine whose disk may be lost in this act.
+	suspect *machine
+	// absentee, unless nil, was lost in an earlier act with its disk intact. It returns with the next old disk.
+	absentee *machine
+	// view is the newest that any node has.
+	view   *topology.View
+	truths map[uint32]*truth // by shard
+
+	releases map[uint64]*release // by store
+
+	operator *client
+	// altering counts the changes to the catalog that are under way. The rest are in version altered.
+	altering int
+	altered  uint64
+	history  history.History
+
+	undos  []func()
+	healed bool
+	// Some faults end by starting others, which the healing does not cut short.
+	undoneAt time.Duration
+	// lostNode is the store that this act has lost for good, or 0.
+	lostNode uint32
+	givingUp bool
+	// A fault of many steps holds off the healing until then.
+	faultsUntil time.Duration
+	echoes      int // counts the faults that reorder the restart rule's messages
+	// A calm schedule has no fault but the one of its plot.
+	calm     bool
+	silenced uint32
+	// Frames that are held up keep their time of arrival, so healing cannot cut a stall short.
+	stalledUntil time.Duration
+
+	stats Stats
+	err   error
+}
+
+// settings differ from one schedule to the next.
+type settings struct {
+	networkDelay, diskDelay time.Duration
+	awayAfter               time.Duration
+	// A link that gets no answer for this long is given up.
+	giveUpAfter time.Duration
+	// How often, in percent, lookups are left for later in the turn, or for another.
+	postponing int
+	// With a short Raft log, a replica that falls behind needs a snapshot.
+	retainBytes int64
+	// With a short change log, an index that falls behind is rebuilt.
+	maxLogBytes int64
+	// Small chunks give faults time to strike a snapshot or a build half way.
+	snapshotChunkBytes, chunkRows int
+	// With low rates values turn hot, and queries wait long to share an answer.
+	hotRate, hotReads int
+	// With a small share, the buckets of a spread value are often asked twice.
+	maxShare int
+	// So many queries in a hundred go to any shard of their index.
+	relayed int
+	// So many calls in a hundred take a detour, by way of any node.
+	detoured int
+	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
+	succession bool
+	// A grown cluster had one founder.
+	grown        bool
+	courierAbove int
+	// An upgrading cluster gets the next release, node by node.
+	upgrading bool
+	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
+	checks replica.CheckOptions
+	// With a short retention, results expire and tombstones are dropped while tries are held up.
+	retention     time.Duration
+	maxTombstones uint64
+}
+
+// Run plays the schedule of a seed.
+func Run(seed uint64, story Story) (result Result) {
+	s := newSchedule(seed, story)
+	w := &world{schedule: s, homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, settings: settings{
+		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
+		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
+		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
+		giveUpAfter:        oneOf[time.Duration](s, 200, 500, 4000) * time.Millisecond,
+		postponing:         oneOf(s, 0, 50, 85),
+		retainBytes:        oneOf[int64](s, 24<<10, 64<<10, 1<<20),
+		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
+		snapshotChunkBytes: oneOf(s, 256, 4<<10),
+		chunkRows:          oneOf(s, 1, 3, 100),
+		hotRate:            oneOf(s, 0, 0, 5),
+		hotReads:           oneOf(s, 0, 50),
+		maxShare:           oneOf(s, 0, 1, 2),
+		relayed:            oneOf(s, 0, 30, 90),
+		courierAbove:       oneOf(s, 0, 0, 1),
+		detoured:           oneOf(s, 0, 0, 10, 60),
+		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
+		maxTombstones:      oneOf[uint64](s, 0, 2),
+		upgrading:          s.chance(20),
+		succession:         s.chance(8),
+		checks:             replica.CheckOptions{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
+		grown:              s.chance(15),
+	}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail("panic: %v\n%s", cause, debug.Stack())
+		}
+		w.stats.Time = w.now
+		result = Result{w.err, w.digest.Sum64(), w.stats}
+	}()
+	w.play(calmPlots[seed%100])
+	return result
+}
+
+func (w *world) play(calm func(*workload)) {
+	if calm != nil {
+		w.retention = 0 // Every call must then be answered, which takes results that outlast a call.
+	}
+	w.found()
+	load := newWorkload(w)
+	load.createTables()
+	if calm == nil {
+		load.createRandomTables()
+	}
+	if w.grown {
+		w.grow()
+	}
+	if !w.settle("at the start") {
+		return
+	}
+
+	if w.calm = calm != nil; w.calm {
+		calm(load)
+		w.recovers(load)
+	} else {
+		w.playActs(load)
+	}
+	if w.err == nil {
+		w.awaitAway()
+		w.rest()
+		load.audit()
+		w.await("the audit", func() bool { return load.running == 0 })
+		w.compareReplicas(func(*truth) bool { return true })
+	}
+	w.sumUp()
+	for _, id := range slices.Sorted(maps.Keys(w.truths)) {
+		w.err = errors.Join(w.truths[id].check(id), w.err)
+	}
+	// A broken promise is the better explanation of a cluster that is stuck.
+	if err := checker.History(&w.history, checker.Options{Audited: w.err == nil}).Err(); err != nil {
+		w.err = errors.Join(err, w.err)
+	}
+}
+
+func (w *world) found() {
+	w.operator = w.newClient("operator")
+	var founders []*api.Node
+	var runs []uint64
+	for range oneOf(w.schedule, 3, 3, 4, 5) {
+		founders, runs = append(founders, w.newMachine().identity()), append(runs, w.rand.Uint64()|1)
+	}
+	if w.grown {
+		founders = founders[:1]
+	}
+	genesis := catalog.Genesis(1, founders, runs)
+	w.view, w.suspect = (&topology.View{}).Apply(genesis), w.nextSuspect()
+	for i, m := range w.machines[:len(founders)] {
+		m.disk.node, m.disk.view = genesis.Nodes[i].Id, genesis
+		m.start(runs[i])
+	}
+}
+
+func (w *world) newMachine() *machine {
+	m := &machine{world: w, number: len(w.machines), marker: &marker.Marker{}}
+	m.replaceDisk()
+	w.machines = append(w.machines, m)
+	return m
+}
+
+// processOf returns a node's process, or nil if it is not running.
+func (w *world) processOf(node uint32) *process {
+	if m := w.homes[node]; m != nil && m.process != nil && m.process.node == node {
+		return m.process
+	}
+	return nil
+}
+
+// fail ends the schedule. Only the first reason counts.
+func (w *world) fail(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf("at %.6fs: "+format, append([]any{w.now.Seconds()}, args...)...)
+	}
+}
+
+// wait runs the world until done, and reports whether that came in time.
+func (w *world) wait(limit time.Duration, done func() bool) bool {
+	return w.runUntil(limit, func() bool { return w.err != nil || done() }) && w.err == nil
+}
+
+func (w *world) sleep(d time.Duration) { w.wait(d, func() bool { return false }) }
+
+func (w *world) await(what string, done func() bool) bool {
+	if !w.wait(patience, done) {
+		w.fail("gave up waiting for %s", what)
+	}
+	return w.err == nil
+}
+
+func (w *world) count(s host.Stats) {
+	w.stats.Elections += int(s.Elections)
+	w.stats.Differences += int(s.Differences)
+	w.stats.Snapshots += int(s.SnapshotsInstalled)
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/shard/index"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// truth is what any replica of one shard has ever done. It catches a fault in
+// replication when it happens, whether or not a client would have noticed.
+type truth struct {
+	// digests holds, for each command, a digest of the log up to it.
+	digests []uint64
+	// entries holds a digest of each entry applied, by index. Not every entry has commands.
+	entries map[uint64]uint64
+	leaders map[uint64]*process // by term
+	term    uint64              // the latest that had a leader
+	pushed  uint64              // the highest LSN that any leader has pushed
+	// altered says that a fault has made a replica differ.
+	altered bool
+	leases
+}
+
+func (t *truth) leader() *process { return t.leaders[t.term] }
+
+// watched is a real machine that is held to the truth. Its place in the log is
+// kept in front of its state, so it follows restarts and snapshots.
+type watched struct {
+	shard.Machine
+	process *process
+	id      uint32
+	truth   *truth
+
+	commands, digest uint64
+
+	space kv.Space
+	// stray has the next save alter the state.
+	stray bool
+}
+
+func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+	if p.truths[id] == nil {
+		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[uint64]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
+	}
+	w := &watched{process: p, id: id, truth: p.truths[id], space: space}
+	p.replicas[id] = w
+	if state != nil {
+		w.commands, w.digest = binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])
+		state = append([]byte(nil), state[16:]...) // Nil if it is empty, as the host would pass it.
+	}
+	switch kind {
+	case api.Shard_CATALOG:
+		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter})
+	case api.Shard_BASE:
+		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, Retention: p.retention, MaxTombstones: p.maxTombstones})
+	case api.Shard_INDEX:
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxShare: p.maxShare})
+	}
+	return w
+}
+
+func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
+	p.machine.disk.used[replica] = true
+	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
+	if first, ok := entries[e.GetIndex()]; ok && first != digest {
+		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
+	}
+	entries[e.GetIndex()] = digest
+	p.watchVerdicts(id, e)
+}
+
+// checkDeleted finds a replica that a start would make again, empty. It would then
+// answer a recovering replica as if it had never held anything, which seldom shows otherwise.
+func (p *process) checkDeleted(d *disk) {
+	for _, s := range d.view.Shards {
+		for _, m := range s.Members {
+			if d.used[m.Replica] && !slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return l.ID() == m.Replica }) {
+				p.fail("%s has deleted its replica of shard %d, which its saved catalog still lists", p.machine, s.Id)
+			}
+		}
+	}
+}
+
+func (w *watched) State() []byte {
+	if w.stray {
+		w.stray = false
+		w.space.Set(strayKey, []byte{1})
+	}
+	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.commands), w.digest)
+	return append(place, w.Machine.State()...)
+}
+
+func (w *watched) Apply(command []byte) any {
+	plain := w.readable(command)
+	w.digest = w.digest*31 + xxhash.Sum64(command)
+	t := w.truth
+	first := w.commands == uint64(len(t.digests))
+	if first {
+		t.digests = append(t.digests, w.digest)
+	} else if t.digests[w.commands] != w.digest {
+		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
+	}
+	w.commands++
+	result := w.Machine.Apply(plain)
+	if commit, ok := result.(*wire.Commit); ok && first {
+		w.noteCommit(commit)
+	}
+	return result
+}
+
+func (w *watched) Lead(term shard.Term) shard.Leader {
+	p, t, number := w.process, w.truth, term.Number()
+	p.note("%s leads shard %d in term %d", p.machine, w.id, number)
+	switch {
+	case t.leaders[number] != nil:
+		p.fail("shard %d has two leaders in term %d: %s and %s", w.id, number, t.leaders[number].machine, p.machine)
+	case number > t.term && w.commands < uint64(len(t.digests)):
+		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
+	}
+	t.leaders[number], t.term = p, max(t.term, number)
+	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
+}
+
+func (w *watched) Follow(env shard.Env, req *shard.Request) bool {
+	return w.Machine.Follow(watchedEnv{env, w}, req)
+}
+
+// A stale read at a base shard reaches a client only if its very record has
+// changed, which is too rare to find. So every such read is held to the last
+// change that the shard had pushed to anybody. A mark is held to the latest term likewise.
+
+type watchedLeader struct {
+	shard.Leader
+	*watched
+	term uint64
+}
+
+func (l watchedLeader) Serve(req *shard.Request) {
+	if req.Tenure != nil {
+		l.process.stats.Attested++
+	}
+	if intent := req.GetIntent(); intent != nil {
+		l.noteMark(intent)
+	}
+	l.Leader.Serve(req)
+}
+
+type watchedEnv struct {
+	shard.Env
+	*watched
+}
+
+func (e watchedEnv) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	var pushed, term uint64
+	if t := e.process.truths[to]; t != nil {
+		pushed, term = t.pushed, t.term
+	}
+	sent := e.process.now
+	e.Env.Call(to, req, timeout, func(reply *wire.Reply) {
+		if read := reply.GetRead(); read != nil && read.Lsn < pushed {
+			e.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was pushed", e.id, to, read.Lsn, pushed)
+		}
+		if marked := reply.GetMarkedInTerm(); marked != 0 && marked < term {
+			e.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", e.id, marked, term, to)
+		}
+		if feed := reply.GetFeed(); feed.GetLease() {
+			e.truth.granted = append(e.truth.granted, lease{to, req.GetFetch().Term, feed.Through, sent + wire.LeaseTime})
+		}
+		done(reply)
+	})
+}
+
+type watchedTerm struct {
+	shard.Term
+	*watched
+}
+
+func (t watchedTerm) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
+}
+
+func (t watchedTerm) Tell(to shard.Address, req *wire.Request) {
+	t.truth.pushed = max(t.truth.pushed, req.GetFeed().GetThrough())
+	t.Term.Tell(to, req)
+}

@@ -1,0 +1,169 @@
+// Package schema says what the definitions of tables and indexes mean: which
+// are allowed, what key a record has, what entry it has in an index, which
+// entries a query reads, and on which shard each lies. Clients and shards both
+// use it, so they cannot disagree.
+//
+// Everything here is a pure function. Requests are checked in full; records
+// are expected to have passed record.Check. Every error is an *api.Error with
+// code INVALID, and names fields but never their values.
+package schema
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// MaxShards bounds the shards of one table or index.
+const MaxShards = 4096
+
+const (
+	maxKeyFields      = 8 // each of key, partition, sort and where
+	maxIncludedFields = 64
+	maxFieldNameBytes = 255
+)
+
+// Names appear in URLs and metric labels as they are.
+var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
+
+// Hash places an encoded record key or index value. It never changes.
+func Hash(encoded []byte) uint64 { return xxhash.Sum64(encoded) }
+
+// RecordShard returns the base shard that holds an encoded key.
+func RecordShard(table *api.Table, key []byte) uint32 {
+	return table.Ranges[topology.Locate(table.Ranges, Hash(key))].Shard
+}
+
+// BucketShard returns the index shard that holds one bucket of a value.
+func BucketShard(ranges []*api.Range, value []byte, bucket int) uint32 {
+	return ranges[(topology.Locate(ranges, Hash(value))+bucket)%len(ranges)].Shard
+}
+
+// CheckTable checks a table's definition. It may leave the shards to the catalog.
+func CheckTable(t *api.CreateTable) error {
+	return first(
+		checkName("table", t.GetName()),
+		checkFieldList("key", t.GetKey(), 1, maxKeyFields),
+		checkShards(t.GetShards()),
+		CheckReplicas(cmp.Or(t.GetReplicas(), api.DefaultReplicas)),
+	)
+}
+
+// CheckReplicas checks a number of replicas. An even one would outlive no more losses than the one below.
+func CheckReplicas(replicas uint32) error {
+	if replicas != api.DefaultReplicas && replicas != api.MaxReplicas {
+		return invalid("replicas must be %d or %d", api.DefaultReplicas, api.MaxReplicas)
+	}
+	return nil
+}
+
+// CheckIndex checks an index's definition. It may leave the shards to the catalog.
+func CheckIndex(table *api.Table, x *api.CreateIndex) error {
+	def := x.GetDefinition()
+	return first(
+		checkName("index", x.GetName().GetIndex()),
+		checkFieldList("partition", def.GetPartition(), 1, maxKeyFields),
+		checkFieldList("sort", def.GetSort(), 0, maxKeyFields),
+		checkFieldList("partition and sort", slices.Concat(def.GetPartition(), def.GetSort()), 1, 2*maxKeyFields),
+		checkFieldList("include", def.GetInclude(), 0, maxIncludedFields),
+		checkWhere(def.GetWhere()),
+		checkShards(def.GetShards()),
+		checkMeaning(table, def),
+	)
+}
+
+// checkMeaning refuses the definitions that are well formed, but could not do what they say.
+func checkMeaning(table *api.Table, def *api.IndexDefinition) error {
+	if def.GetUnique() && len(def.Sort) > 0 {
+		return invalid("a unique index has one record for each value, and so no sort: to make more fields unique together, add them to partition")
+	}
+	required := slices.Concat(table.GetKey(), def.GetPartition(), def.GetSort())
+	for name, v := range record.Doc(def.GetWhere()).All() {
+		if v.Kind() == record.KindNull && slices.Contains(required, string(name)) {
+			return invalid("where: field %.64q must be null, but an entry needs its value, so the index would always be empty", string(name))
+		}
+		required = append(required, string(name))
+	}
+	for _, path := range slices.Concat(required[len(table.GetKey()):], def.GetInclude()) {
+		if strings.Contains(path, "."+record.BytesName) {
+			return invalid("field %.64q: a path cannot name %s, which is only how JSON spells bytes", path, record.BytesName)
+		}
+	}
+	return nil
+}
+
+func checkName(what, name string) error {
+	if !validName.MatchString(name) {
+		return invalid("bad %s name %.64q: use 1 to 128 letters, digits, '_', '-' and '.', and begin with neither of the last two", what, name)
+	}
+	return nil
+}
+
+func checkFieldList(what string, names []string, least, most int) error {
+	if len(names) < least || len(names) > most {
+		return invalid("%s must name from %d to %d fields", what, least, most)
+	}
+	for i, name := range names {
+		if name == "" || len(name) > maxFieldNameBytes || !utf8.ValidString(name) {
+			return invalid("%s: a field's name must be from 1 to %d bytes of UTF-8", what, maxFieldNameBytes)
+		}
+		if slices.Contains(names[:i], name) {
+			return invalid("%s: field %q is named twice", what, name)
+		}
+	}
+	return nil
+}
+
+func checkWhere(where record.Doc) error {
+	if err := record.Check(where); err != nil {
+		return within("where", err)
+	}
+	var names []string
+	for name, v := range where.All() {
+		if _, err := newCondition(string(name), api.Condition_EQ, v); err != nil {
+			return within("where", err)
+		}
+		names = append(names, string(name))
+	}
+	return checkFieldList("where", names, 0, maxKeyFields)
+}
+
+func checkShards(n uint32) error {
+	if n > MaxShards {
+		return invalid("shards must be from 1 to %d", MaxShards)
+	}
+	return nil
+}
+
+func first(errs ...error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) error {
+	return api.Errorf(api.Error_INVALID, format, args...)
+}
+
+// within says in which part of a request an error lies.
+func within(part string, err error) error {
+	if e, ok := errors.AsType[*api.Error](err); ok {
+		return invalid("%s: %s", part, e.Message)
+	}
+	return err
+}
+
+func inField(name string, err error) error { return within(fmt.Sprintf("field %.64q", name), err) }

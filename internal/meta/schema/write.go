@@ -1,0 +1,148 @@
+package schema
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+const (
+	// MaxKeyBytes bounds a record's encoded key.
+	MaxKeyBytes = 2 << 10
+	// MaxRequestIDBytes bounds a request id.
+	MaxRequestIDBytes = 128
+
+	maxRemovedFields = 1000
+	// scratchBytes holds most keys, which are built on the stack and then copied.
+	scratchBytes = 128
+)
+
+// Key returns the encoded key of a record.
+func Key(table *api.Table, doc record.Doc) ([]byte, error) {
+	key, err := appendFields(make([]byte, 0, scratchBytes), table.Key, doc, false)
+	if err != nil {
+		return nil, within("key", err)
+	}
+	if len(key) > MaxKeyBytes {
+		return nil, invalid("the key is too large: its size may be at most %d bytes", MaxKeyBytes)
+	}
+	return append(make([]byte, 0, len(key)), key...), nil
+}
+
+// ExactKey checks and encodes a document that has the key fields and no others.
+func ExactKey(table *api.Table, key record.Doc) ([]byte, error) {
+	if err := checkOnly(table.Key, key); err != nil {
+		return nil, within("key", err)
+	}
+	return Key(table, key)
+}
+
+// checkOnly checks a document that may have no fields but those named.
+func checkOnly(names []string, doc record.Doc) error {
+	if err := record.Check(doc); err != nil {
+		return err
+	}
+	for name := range doc.All() {
+		if !slices.Contains(names, string(name)) {
+			return invalid("unexpected field %.64q: want %q", string(name), names)
+		}
+	}
+	return nil
+}
+
+func appendFields(dst []byte, names []string, doc record.Doc, foldCase bool) ([]byte, error) {
+	for _, name := range names {
+		v, ok := doc.Get(name)
+		if !ok {
+			return nil, invalid("field %q is missing", name)
+		}
+		var err error
+		if dst, err = appendValue(dst, v, foldCase); err != nil {
+			return nil, inField(name, err)
+		}
+	}
+	return dst, nil
+}
+
+func appendValue(dst []byte, v record.Value, foldCase bool) ([]byte, error) {
+	if foldCase {
+		v = fold(v)
+	}
+	return keys.Append(dst, v)
+}
+
+// WriteKey checks all of a write that does not depend on the stored record,
+// and returns the encoded key that it is for.
+func WriteKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
+	switch {
+	case w == nil:
+		return nil, invalid("the write is empty")
+	case len(w.ProtoReflect().GetUnknown()) > 0:
+		return nil, invalid("the write asks for something that this version of Ledgerline does not know")
+	case len(w.RequestId) > MaxRequestIDBytes:
+		return nil, invalid("request_id is too long: it may have at most %d bytes", MaxRequestIDBytes)
+	case w.Retry && len(w.RequestId) == 0:
+		return nil, invalid("retry needs the request_id of the earlier try")
+	case w.IfAbsent && w.IfVersion != nil:
+		return nil, invalid("if_absent and if_version cannot both hold: give one")
+	}
+	switch w.Op {
+	case api.WriteRequest_PUT:
+		if len(w.Key)+len(w.Remove) > 0 {
+			return nil, invalid("a put takes a record, and no key or remove")
+		}
+		if err := record.Check(w.Fields); err != nil {
+			return nil, within("record", err)
+		}
+		return Key(table, w.Fields)
+	case api.WriteRequest_UPDATE:
+		key, err := ExactKey(table, w.Key)
+		if err == nil {
+			err = checkUpdate(table, w)
+		}
+		return key, err
+	case api.WriteRequest_DELETE:
+		if len(w.Fields)+len(w.Remove) > 0 {
+			return nil, invalid("a delete takes a key, and no fields or remove")
+		}
+		return ExactKey(table, w.Key)
+	default:
+		return nil, invalid("unknown op %d", w.Op)
+	}
+}
+
+func checkUpdate(table *api.Table, w *api.WriteRequest) error {
+	set := record.Doc(w.Fields)
+	if err := record.Check(set); err != nil {
+		return within("set", err)
+	}
+	// Setting a key field to what it is lets a caller pass a whole struct.
+	for _, name := range table.Key {
+		was, _ := record.Doc(w.Key).Get(name)
+		if v, ok := set.Get(name); ok && !sameKey(v, was) || slices.Contains(w.Remove, name) {
+			return invalid("an update cannot change or remove the key field %q: put a new record and delete this one", name)
+		}
+	}
+	if len(w.Remove) == 0 {
+		return nil
+	}
+	if len(w.Remove) > maxRemovedFields {
+		return invalid("remove may name at most %d fields", maxRemovedFields)
+	}
+	removed := slices.Sorted(slices.Values(w.Remove))
+	for name := range set.All() {
+		if _, both := slices.BinarySearch(removed, string(name)); both {
+			return invalid("field %.64q is in both set and remove", string(name))
+		}
+	}
+	return nil
+}
+
+func sameKey(a, b record.Value) bool {
+	x, errX := keys.Append(nil, a)
+	y, errY := keys.Append(nil, b)
+	return errX == nil && errY == nil && bytes.Equal(x, y)
+}

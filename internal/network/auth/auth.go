@@ -1,0 +1,143 @@
+// Package auth decides what a caller may do.
+//
+// A caller shows a certificate, which gives every right, or the secret of an API
+// key, which gives that key's grants. Keys are looked up in the node's own copy
+// of the catalog on every call: that needs no catalog to be up, and a revoked
+// key stops working on a node as soon as the node hears of it. A key expires by
+// the clock of the node that is asked.
+package auth
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// AllTables stands in a grant for every table, and for the cluster itself.
+const AllTables = "*"
+
+// secretPrefix lets people and scanners recognize a secret that has leaked.
+const secretPrefix = "llk_"
+
+// NewSecret draws an API key's secret.
+func NewSecret() string { return secretPrefix + rand.Text() }
+
+// Hash is what the catalog keeps of a secret. Secrets are random and long, so a
+// slow hash would add nothing.
+func Hash(secret string) []byte {
+	sum := sha256.Sum256([]byte(secret))
+	return sum[:]
+}
+
+// Caller is what someone has shown. The zero Caller has shown nothing.
+type Caller struct {
+	// Trusted is for the holder of a certificate, and for all on a node that asks for none.
+	Trusted bool
+	// KeyHash is the Hash of the secret that it sent, if any.
+	KeyHash []byte
+}
+
+// Rights is what a caller may do.
+type Rights []*api.Grant
+
+var everything = Rights{{Table: AllTables, Right: api.Grant_ADMIN}}
+
+// Rights returns what the caller may do now, or UNAUTHENTICATED.
+func (c Caller) Rights(view *topology.View) (Rights, *api.Error) {
+	if c.Trusted {
+		return everything, nil
+	}
+	if c.KeyHash == nil {
+		return nil, api.Errorf(api.Error_UNAUTHENTICATED, `this cluster needs an API key, sent as "Authorization: Bearer KEY"`)
+	}
+	key := view.APIKeyHashed(c.KeyHash)
+	if key == nil {
+		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key is unknown, or has been revoked")
+	}
+	// A key that never expires costs its calls no look at the clock.
+	if key.Expires != 0 && Expired(key, time.Now()) {
+		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key expired at %s", FormatExpiry(key))
+	}
+	return key.Grants, nil
+}
+
+// CheckDirect refuses a request that the caller may not make of its shard.
+func (c Caller) CheckDirect(view *topology.View, req *api.DirectRequest) *api.Error {
+	if c.Trusted {
+		return nil
+	}
+	rights, err := c.Rights(view)
+	if err != nil {
+		return err
+	}
+	needed := api.Grant_READ
+	if req.Write != nil {
+		needed = api.Grant_WRITE
+	}
+	switch table := view.Table(view.Shard(req.Shard).GetTable()); {
+	case table != nil && !rights.Allow(table.Name, api.Grant_READ):
+		// The caller named only a shard, and may not learn whose it is.
+		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on the table of shard %d", req.Shard)
+	case table != nil:
+		return rights.Check(table.Name, needed)
+	// The host would say one of these too, unless it learned of the shard just now.
+	case view.Version < req.CatalogVersion:
+		return api.Errorf(api.Error_NOT_LEADER, "this node has not heard of shard %d yet", req.Shard)
+	default:
+		return api.Errorf(api.Error_SHARD_GONE, "there is no shard %d", req.Shard)
+	}
+}
+
+// Allow reports whether the rights include one on a table. NONE is what a caller needs
+// to use the API at all, which is a right on any table.
+func (r Rights) Allow(table string, right api.Grant_Right) bool {
+	return slices.ContainsFunc(r, func(g *api.Grant) bool {
+		switch {
+		case right == api.Grant_METRICS:
+			// Metrics are labelled with the names of all tables.
+			return g.Table == AllTables
+		case g.Right == api.Grant_METRICS:
+			return false
+		}
+		return right == api.Grant_NONE || g.Right >= right && (g.Table == table || g.Table == AllTables)
+	})
+}
+
+// Check is Allow, with FORBIDDEN for no.
+func (r Rights) Check(table string, right api.Grant_Right) *api.Error {
+	if r.Allow(table, right) {
+		return nil
+	}
+	if right == api.Grant_NONE {
+		return api.Errorf(api.Error_FORBIDDEN, "this API key is for /metrics alone")
+	}
+	return api.Errorf(api.Error_FORBIDDEN, "this needs an API key with the grant %s", FormatGrant(&api.Grant{Table: table, Right: right}))
+}
+
+// Altered returns the table on which a change needs the admin right.
+func Altered(req *api.AlterRequest) string {
+	switch c := req.Change.(type) {
+	case *api.AlterRequest_CreateTable:
+		return c.CreateTable.GetName()
+	case *api.AlterRequest_DropTable:
+		return c.DropTable
+	case *api.AlterRequest_CreateIndex:
+		return c.CreateIndex.GetName().GetTable()
+	case *api.AlterRequest_DropIndex:
+		return c.DropIndex.GetTable()
+	case *api.AlterRequest_PauseBuild:
+		return c.PauseBuild.GetTable()
+	case *api.AlterRequest_ResumeBuild:
+		return c.ResumeBuild.GetTable()
+	case *api.AlterRequest_SetReplicas:
+		return cmp.Or(c.SetReplicas.GetTable(), AllTables)
+	case *api.AlterRequest_Spread:
+		return c.Spread.GetName().GetTable()
+	}
+	return AllTables
+}

@@ -1,0 +1,60 @@
+package auth
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// Redact returns what the caller may see of a delta: the nodes, which it routes by, and
+// the tables that it may read, with their shards. Only *:admin sees API keys, and nobody
+// sees their hashes. The view is the node's, which may be older or newer than the delta.
+//
+// It lists what may pass, so a field that is added to Delta stays hidden until it is named here.
+// A key's grants never change and neither does a table's name, so the deltas that one
+// key gets add up to the same copy as a whole one.
+func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
+	shown := &api.Delta{
+		Cluster: delta.Cluster, Since: delta.Since, Version: delta.Version, OnlyTables: r.onlyTables(),
+		Nodes: delta.Nodes, RemovedNodes: delta.RemovedNodes,
+		RemovedTables: delta.RemovedTables, RemovedShards: delta.RemovedShards, // bare numbers
+	}
+	hidden := map[uint32]bool{}
+	for _, table := range view.Tables() {
+		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
+	}
+	for _, table := range delta.Tables {
+		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
+		if !hidden[table.Id] {
+			shown.Tables = append(shown.Tables, table)
+		}
+	}
+	// A shard whose table this node has yet to hear of passes. It names nothing, and
+	// the caller's copy would be wrong for good if the table were its own.
+	for _, shard := range delta.Shards {
+		if !hidden[shard.Table] {
+			shown.Shards = append(shown.Shards, shard)
+		}
+	}
+	if r.Allow(AllTables, api.Grant_ADMIN) {
+		shown.RemovedApiKeys = delta.RemovedApiKeys
+		for _, key := range delta.ApiKeys {
+			key = key.CloneVT()
+			key.Hash = nil
+			shown.ApiKeys = append(shown.ApiKeys, key)
+		}
+	}
+	return shown
+}
+
+// onlyTables returns the names that the rights are on, or nil if they are on all tables.
+func (r Rights) onlyTables() (names []string) {
+	if r.Allow(AllTables, api.Grant_READ) {
+		return nil
+	}
+	for _, g := range r {
+		if g.Table != AllTables {
+			names = append(names, g.Table)
+		}
+	}
+	return names
+}

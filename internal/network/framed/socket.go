@@ -1,0 +1,56 @@
+package framed
+
+import (
+	"sync"
+
+	"github.com/ledgerline/ledgerline/internal/network/poller"
+)
+
+// socket is a connection whose Write never blocks, so that a lane may call it,
+// also through TLS. What the kernel has no room for is kept until flush.
+type socket struct {
+	*poller.Conn
+	mu   sync.Mutex
+	kept []byte
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := 0
+	if len(s.kept) == 0 {
+		taken, _ = s.TryWrite(data) // After an error all is kept, and flush meets that error again.
+	}
+	s.kept = append(s.kept, data[taken:]...)
+	return len(data), nil
+}
+
+// behind reports whether flush has anything to do.
+func (s *socket) behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.kept) > 0
+}
+
+// flush waits without the lock, for the loop may have an acknowledgement to write.
+func (s *socket) flush() error {
+	for {
+		if done, err := s.writeKept(); done || err != nil {
+			return err
+		}
+		s.AwaitRoom()
+	}
+}
+
+func (s *socket) writeKept() (done bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.kept) == 0 {
+		return true, nil
+	}
+	taken, err := s.TryWrite(s.kept)
+	if s.kept = s.kept[taken:]; len(s.kept) == 0 {
+		s.kept = nil
+	}
+	return s.kept == nil, err
+}

@@ -1,0 +1,162 @@
+package ingress
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+)
+
+// Conn is a connection that somebody else has made.
+type Conn struct {
+	// Conn is the socket. Whoever reads it directly must bound what a stranger sends, and stop when Life ends.
+	net.Conn
+	// Life ends when the connection is closed.
+	Life context.Context
+	// Address is the account of the machine at the other end.
+	Address quota.Account
+
+	listener *Listener
+	end      context.CancelFunc
+	// known is closed once the connection is no longer a stranger's, and account is set.
+	known   chan struct{}
+	account quota.Account
+
+	// These are under the registry's lock.
+	stranger *list.Element // nil once it is none
+	weight   int
+	timeout  *time.Timer
+	place    *quota.Reservation
+	closed   bool
+}
+
+// Stranger reports whether nobody has yet authenticated on the connection.
+func (c *Conn) Stranger() bool {
+	select {
+	case <-c.known:
+		return false
+	default:
+		return true
+	}
+}
+
+// Account returns the account that the connection was admitted under. It must not be a stranger's.
+func (c *Conn) Account() quota.Account { return c.account }
+
+// Admit counts a stranger's connection against an account, for as long as valid holds. It reports false if
+// the account has no room, and the connection stays a stranger's. One that has been admitted stays as it is.
+func (c *Conn) Admit(account quota.Account, valid func() bool) bool {
+	r := c.listener.registry
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.stranger == nil {
+		return !c.closed
+	}
+	place := new(r.places.For(account))
+	if !place.Grow(1) {
+		return false
+	}
+	c.place, r.valid[c] = place, valid
+	c.becomeKnown(account)
+	return true
+}
+
+// AdmitNode is Admit for another node of the cluster, for which there is always room.
+func (c *Conn) AdmitNode() {
+	r := c.listener.registry
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.stranger != nil {
+		c.becomeKnown(c.Address)
+	}
+}
+
+func (c *Conn) becomeKnown(account quota.Account) {
+	c.leaveStrangers()
+	c.account = account
+	close(c.known)
+}
+
+func (c *Conn) leaveStrangers() {
+	if c.stranger != nil {
+		c.timeout.Stop()
+		c.listener.addWeight(c, -c.weight)
+		c.listener.strangers.Remove(c.stranger)
+		c.stranger = nil
+	}
+}
+
+// Spend charges a stranger for memory that it has made the node use, and closes the connection if that is too much.
+func (c *Conn) Spend(bytes int) {
+	if c.weigh(bytes) < 0 {
+		_ = c.Close()
+	}
+}
+
+// weigh adds to a stranger's weight, which may cost it or another its connection. It returns how much more may be added.
+func (c *Conn) weigh(bytes int) (room int) {
+	r := c.listener.registry
+	r.mu.Lock()
+	if c.stranger != nil {
+		c.listener.addWeight(c, bytes)
+	}
+	room = ConnBytes + StrangerBytes - c.weight
+	evicted := c.listener.evict()
+	r.mu.Unlock()
+	for _, other := range evicted {
+		_ = other.Close()
+	}
+	return room
+}
+
+// Read waits once a stranger has sent all that it may. A first call with a large
+// body may be that far ahead of the goroutine that authenticates it.
+func (c *Conn) Read(into []byte) (int, error) {
+	if !c.Stranger() {
+		return c.Conn.Read(into)
+	}
+	// Half is left for Spend, so that such a caller is not cut off for its first few calls.
+	room := c.weigh(0) - StrangerBytes/2
+	if room <= 0 {
+		select {
+		case <-c.known:
+		case <-c.Life.Done():
+		}
+		return c.Conn.Read(into)
+	}
+	n, err := c.Conn.Read(into[:min(len(into), room)])
+	c.weigh(n)
+	return n, err
+}
+
+// Close may be called more than once.
+func (c *Conn) Close() error {
+	r := c.listener.registry
+	r.mu.Lock()
+	c.leaveStrangers()
+	c.closed = true
+	if c.place != nil {
+		c.place.Release()
+	}
+	delete(r.valid, c)
+	r.mu.Unlock()
+	err := c.Conn.Close()
+	c.end()
+	return err
+}
+
+// RemoteAddr returns an address by which Of finds the connection.
+func (c *Conn) RemoteAddr() net.Addr { return address{c.Conn.RemoteAddr(), c} }
+
+type address struct {
+	net.Addr
+	conn *Conn
+}
+
+// Of returns the connection with a remote address, or nil. The address is all that TLS and gRPC pass on of it.
+func Of(remote net.Addr) *Conn {
+	a, _ := remote.(address)
+	return a.conn
+}

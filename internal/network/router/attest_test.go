@@ -1,0 +1,126 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const term = 5
+
+// newReader has begun a read, of a shard whose nodes are its neighbours.
+func newReader(t *testing.T) *caller {
+	c := newCaller(t)
+	c.repliedBy(1, &wire.Reply{})
+	c.replies = nil
+	for node := range uint32(3) {
+		c.peers[node+1] = liveness.Peer{Watched: true}
+	}
+	c.read()
+	c.hasAsked(2, 3, 1)
+	return c
+}
+
+func (c *caller) read() {
+	read := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{}}}
+	c.Call(0, shard, read, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
+}
+
+func (c *caller) answeredBy(node uint32, followers ...uint64) {
+	c.Receive(node, &wire.Envelope{Call: c.id, Tenure: &wire.Tenure{Term: term, Followers: followers}, Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}})
+}
+
+func (c *caller) attestedBy(replica, current uint64) {
+	c.Receive(2, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: replica, Ack: true, Current: current}}})
+}
+
+func (c *caller) hasReplies(want int) {
+	c.t.Helper()
+	if len(c.replies) != want {
+		c.t.Fatalf("%d replies, want %d", len(c.replies), want)
+	}
+}
+
+func TestATenureStandsOnceAMajorityKnowsNoLaterTerm(t *testing.T) {
+	c := newReader(t)
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(0)
+	c.attestedBy(2, term+1)
+	c.hasReplies(0)
+	c.attestedBy(3, term)
+	c.hasReplies(1)
+	c.attestedBy(3, term)
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(1)
+}
+
+func TestFollowersMayAnswerBeforeTheLeaderAndFromAnEarlierTerm(t *testing.T) {
+	c := newReader(t)
+	c.attestedBy(2, term-1)
+	c.hasReplies(0)
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(1)
+}
+
+func TestOnlyTheTenuresOwnVotersCountAndEachOnce(t *testing.T) {
+	c := newReader(t)
+	c.answeredBy(1, 2, 4, 5) // In the middle of a move that the caller has not heard of.
+	c.attestedBy(2, term)
+	c.attestedBy(2, term)
+	c.attestedBy(3, term)
+	c.hasReplies(0)
+	c.attestedBy(4, term)
+	c.hasReplies(1)
+}
+
+func TestALoneVoterNeedsNobody(t *testing.T) {
+	c := newReader(t)
+	c.answeredBy(1)
+	c.hasReplies(1)
+}
+
+func TestAnAnswerToAnEarlierCallDoesNotCount(t *testing.T) {
+	c := newReader(t)
+	earlier := c.id
+	c.read()
+	c.Receive(2, &wire.Envelope{Call: earlier, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: 2, Ack: true, Current: term}}})
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(0)
+}
+
+func TestALeaderWhoseTenureIsNotBorneOutMustConfirmItself(t *testing.T) {
+	c := newReader(t)
+	first := c.last
+	c.answeredBy(1, 2, 3)
+	c.tickAt(attestWithin)
+	c.hasAsked(1)
+	if !first.Attested || c.last.Attested {
+		t.Fatal("only the first try may offer to attest, and its envelope must not change")
+	}
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(0)
+	c.repliedBy(1, &wire.Reply{})
+	c.hasReplies(1)
+}
+
+func TestALateTenureIsNotTakenOnceTheCallHasMovedOn(t *testing.T) {
+	c := newReader(t)
+	c.attestedBy(2, term)
+	c.refusedBy(1, 3)
+	c.hasAsked(3)
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(0)
+}
+
+func TestFollowersAreNotAskedUnlessAllAreLiveNeighbours(t *testing.T) {
+	for _, peer := range []liveness.Peer{{}, {Watched: true, Down: true}} {
+		c := newReader(t)
+		c.peers[3] = peer
+		c.read()
+		if c.hasAsked(1); c.last.Attested {
+			t.Error("the leader was told not to confirm itself")
+		}
+	}
+}

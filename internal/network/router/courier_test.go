@@ -1,0 +1,71 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// courierOfLeader is the second idlest of newLargeCaller's nodes, and so serves squad 1.
+const courierOfLeader = 5
+
+// newLargeCaller has refreshed its shard once, directly.
+func newLargeCaller(t *testing.T) *caller {
+	c, more := newCaller(t), &api.Delta{Since: 1, Version: 2}
+	c.repliedBy(1, &wire.Reply{})
+	for id := range uint32(6) {
+		more.Nodes = append(more.Nodes, &api.Node{Id: id + 1, State: api.Node_ACTIVE})
+	}
+	c.view = c.view.Apply(more)
+	c.refresh()
+	c.hasAsked(1)
+	c.repliedBy(1, &wire.Reply{})
+	return c
+}
+
+func (c *caller) refresh() {
+	c.Call(9, shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: &wire.Fetch{Routine: true}}}, 2*resendAfter, func(*wire.Reply) {})
+}
+
+func TestARoutineFetchAndItsReplyGoThroughTheCourier(t *testing.T) {
+	const self = 6
+	c := newLargeCaller(t)
+	c.refresh()
+	c.hasAsked(courierOfLeader)
+
+	var courier Courier
+	courier.Take(c, self, c.last)
+	courier.PassOn(c)
+	c.hasAsked(1)
+
+	request := c.last
+	answer := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}}
+	if to := WayBack(courierOfLeader, request, answer); to != courierOfLeader || answer.Onward != self {
+		t.Errorf("the reply goes to %d, for %d", to, answer.Onward)
+	}
+	refusal := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{Error: &api.Error{}}}}
+	if to := WayBack(courierOfLeader, request, refusal); to != self || refusal.Onward != 0 {
+		t.Errorf("the refusal goes to %d, for %d", to, refusal.Onward)
+	}
+}
+
+func TestWhatACourierLosesIsSentDirectly(t *testing.T) {
+	c := newLargeCaller(t)
+	c.refresh()
+	c.tickAt(askOthersAfter)
+	c.hasAsked(courierOfLeader)
+	c.tickAt(carriedWithin)
+	c.hasAsked(1)
+}
+
+func TestNoCourierIsUsedThatIsDownOrForALinkThatWouldClose(t *testing.T) {
+	c := newLargeCaller(t)
+	c.now = 2 * linkInterval
+	c.refresh()
+	c.hasAsked(1)
+	c.peers[courierOfLeader] = liveness.Peer{Watched: true, Down: true}
+	c.refresh()
+	c.hasAsked(1)
+}

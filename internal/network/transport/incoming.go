@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// servePeer runs a connection that a peer has made, until it ends.
+func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
+	life, hangUp := context.WithCancelCause(t.crew.Life)
+	defer func() { hangUp(err) }()
+	conn, state, err := framed.Accept(life, raw, serving)
+	if err == nil && serving != nil && certs.RoleOf(state) != certs.Node {
+		err = &certs.RefusedError{Certificate: certs.Shown(state), Why: "is not a node's"}
+	}
+	if err != nil {
+		t.refused(raw.RemoteAddr(), err)
+		return err
+	}
+	var hello wire.Hello
+	if err := conn.ReceiveGreeting(&hello); err != nil {
+		return err
+	}
+	if self, from := t.Identity(), hello.From; from.GetCluster() != self.Cluster && from.GetNode() != nil && hello.Name == self.Node.Name {
+		t.noteConflict(from)
+	}
+	c := t.newConnection(life, hangUp, conn)
+	accepted := t.accepts(&hello)
+	incompatible := t.checkFormats(hello.From, hello.Format)
+	welcome := &wire.Welcome{Identity: t.Identity(), Accepted: accepted && incompatible == nil, Format: t.clusterFormat()}
+	if !welcome.Accepted {
+		return errors.Join(incompatible, conn.SendGreeting(welcome))
+	}
+	p := t.peer(hello.From.Node.Id)
+	p.offered.Store(c)
+	defer p.offered.CompareAndSwap(c, nil)
+	p.learn(hello.From.Node)
+	if err := errors.Join(conn.SendGreeting(welcome), raw.SetDeadline(time.Time{})); err != nil {
+		return err
+	}
+	wait, err := t.poller.Serve(conn.Socket(), p.receiver(c))
+	if err != nil {
+		return err
+	}
+	return wait(life)
+}
+
+func (t *Transport) accepts(hello *wire.Hello) bool {
+	if hello.Store != t.Identity().Node.Store {
+		return false
+	}
+	// A node that is about to serve would rather keep its caller waiting than pass for dead.
+	select {
+	case <-t.ready:
+	case <-time.After(patience / 2):
+		return false
+	}
+	self, from := t.Identity(), hello.From.GetNode()
+	listed := t.host.View().Node(from.GetId())
+	return hello.From.GetCluster() == self.Cluster && hello.Node == self.Node.Id &&
+		from.GetId() != 0 && (listed == nil || listed.Store == from.Store)
+}

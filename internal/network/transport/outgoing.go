@@ -1,0 +1,204 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	maxBackoff   = 500 * time.Millisecond
+	idleTimeout  = time.Minute
+
+	// A sender waits so long for the first frame on a connection that the peer has
+	// made. When two dial at once, the lower id tires first, and its own is used.
+	lowerWaits  = 10 * time.Millisecond
+	higherWaits = 100 * time.Millisecond
+)
+
+// runSender keeps a connection to the peer for as long as there are frames for it.
+func (p *peer) runSender() {
+	for backoff := firstBackoff; p.t.crew.Life.Err() == nil; {
+		connected, err := p.connectAndSend()
+		if connected {
+			backoff = firstBackoff
+		}
+		if err != nil && p.t.crew.Life.Err() == nil {
+			if backoff == firstBackoff {
+				p.t.log.Info("no connection to a peer", "peer", p.id, "reason", err)
+			}
+			p.outbox.Discard()
+			p.t.host.Disconnected(p.id)
+			p.pause(backoff)
+			backoff = min(2*backoff, maxBackoff)
+			if p.awaitFrames() {
+				continue
+			}
+		}
+		// A frame may have come just now, from a sender that saw the flag still set.
+		p.sending.Store(false)
+		if p.outbox.Bytes() == 0 || !p.sending.CompareAndSwap(false, true) {
+			return
+		}
+	}
+}
+
+func (p *peer) pause(backoff time.Duration) {
+	select {
+	case <-time.After(backoff/2 + rand.N(backoff/2)):
+	case <-p.greeted:
+	case <-p.t.crew.Life.Done():
+	}
+}
+
+func (p *peer) awaitFrames() bool {
+	for p.outbox.Bytes() == 0 {
+		select {
+		case <-p.outbox.Ready():
+		case <-time.After(idleTimeout):
+			return false
+		case <-p.t.crew.Life.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// connectAndSend sends by one connection until it breaks, or until it is idle: then err is nil.
+func (p *peer) connectAndSend() (connected bool, err error) {
+	c := p.borrow()
+	if c == nil {
+		if c, err = p.dial(); err != nil {
+			p.unreachable.Store(true)
+			return false, err
+		}
+		if theirs := p.borrow(); theirs != nil {
+			c.hangUp(nil)
+			c = theirs
+		}
+	}
+	p.unreachable.Store(false)
+	p.chosenAt = p.t.numbers.Add(1)
+	err = p.pump(c)
+	c.hangUp(err)
+	if c.watch.quietFor() > idleTimeout/2 {
+		return true, nil // Either end may be the first to tire of it.
+	}
+	return true, context.Cause(c.life)
+}
+
+// borrow returns the connection that the peer has made, if it will do. Sending by
+// that one lets frames carry TCP's acknowledgements, which saves a third of all packets.
+//
+// The peer drops frames from a connection once it has had one from a connection
+// that it numbered later. It has numbered any that has spoken or welcomed. So one
+// whose hello came after the last was chosen has a higher number, as has a new dial.
+func (p *peer) borrow() *connection {
+	c := p.offered.Load()
+	if c == nil || c.number < p.chosenAt {
+		return nil
+	}
+	wait := higherWaits
+	if p.t.Identity().Node.Id < p.id {
+		wait = lowerWaits
+	}
+	select {
+	case <-c.spoken:
+		if c.life.Err() == nil {
+			return c
+		}
+	case <-c.life.Done():
+	case <-time.After(wait):
+	}
+	return nil
+}
+
+func (p *peer) dial() (_ *connection, err error) {
+	node := p.locate()
+	if node == nil {
+		return nil, errors.New("its address is not known")
+	}
+	life, hangUp := context.WithCancelCause(p.t.crew.Life)
+	defer time.AfterFunc(patience, func() { hangUp(errSilent) }).Stop()
+	defer func() {
+		if err != nil {
+			// Hanging up closes the socket, and the reason for that says more than its effect.
+			hangUp(err)
+			err = context.Cause(life)
+		}
+	}()
+	conn, err := p.t.dialer.openFramed(life, node.Address)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.greet(conn, node); err != nil {
+		return nil, err
+	}
+	c := p.t.newConnection(life, hangUp, conn)
+	wait, err := p.t.poller.Serve(conn.Socket(), p.receiver(c))
+	if err == nil && !p.t.crew.Go(func() { hangUp(wait(life)) }) {
+		err = wait(life) // The transport is closing.
+	}
+	return c, err
+}
+
+// greet makes sure that the store at the other end is the one that was meant.
+func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
+	self := p.t.Identity()
+	if err := conn.SendGreeting(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store, Format: p.t.clusterFormat()}); err != nil {
+		return err
+	}
+	var welcome wire.Welcome
+	if err := conn.ReceiveGreeting(&welcome); err != nil {
+		return err
+	}
+	if err := p.t.checkFormats(welcome.Identity, welcome.Format); err != nil {
+		return err
+	}
+	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()
+	if found.GetId() != p.id && p.t.host.View().Node(found.GetId()) == nil {
+		p.t.Learn(welcome.Identity)
+	}
+	switch {
+	case cluster != 0 && cluster != self.Cluster:
+		if found.GetName() == node.Name {
+			p.t.noteConflict(welcome.Identity)
+		}
+		return fmt.Errorf("%s belongs to another cluster", node.Address)
+	case found.GetName() != node.Name:
+		return fmt.Errorf("%s is node %q", node.Address, found.GetName())
+	case found.GetStore() != node.Store:
+		return fmt.Errorf("%q has come back with another store", node.Name)
+	case !welcome.Accepted:
+		return errors.New("it takes no frames yet")
+	}
+	return nil
+}
+
+func (p *peer) pump(c *connection) error {
+	p.current.Store(c)
+	defer p.current.Store(nil)
+	idle := time.NewTicker(idleTimeout)
+	defer idle.Stop()
+	for {
+		if err := c.Drain(p.outbox); err != nil {
+			return err
+		}
+		select {
+		case <-p.outbox.Ready():
+		case <-idle.C:
+			if c.watch.quietFor() > idleTimeout {
+				return nil
+			}
+		case <-c.life.Done():
+			return nil
+		}
+	}
+}

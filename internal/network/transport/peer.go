@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+)
+
+// maxQueuedBytes bounds what waits for one peer. Frames beyond it are dropped.
+const maxQueuedBytes = 32 << 20
+
+// peer is all that is known of one other node.
+type peer struct {
+	t  *Transport
+	id uint32
+
+	outbox    *outbox.Queue
+	unflushed atomic.Bool
+	// current is the connection that frames are sent by, and offered the peer's last dial. Either may be nil.
+	current, offered atomic.Pointer[connection]
+	// sending is set while a goroutine runs the sender, which alone uses chosenAt.
+	sending atomic.Bool
+	// chosenAt is a number drawn when a connection last became current.
+	chosenAt uint64
+	// greeted is signalled when the peer is seen to be up, to cut a backoff short.
+	greeted chan struct{}
+	learned atomic.Pointer[sighting]
+	// unreachable is set while dials fail.
+	unreachable atomic.Bool
+
+	incoming struct {
+		sync.Mutex
+		// newest is the highest number of a connection that has delivered a frame.
+		newest uint64
+	}
+}
+
+// sighting is a node's own word on its address. It holds until the catalog
+// lists another address than it did at the time.
+type sighting struct {
+	node   *api.Node
+	listed string
+}
+
+func newPeer(t *Transport, id uint32) *peer {
+	return &peer{t: t, id: id, outbox: outbox.New(), greeted: make(chan struct{}, 1)}
+}
+
+func (p *peer) send(frame []byte) {
+	if p.outbox.Bytes() >= maxQueuedBytes {
+		return
+	}
+	framed.Put(p.outbox, len(frame), func(message []byte) { copy(message, frame) })
+	if p.unflushed.CompareAndSwap(false, true) {
+		p.t.flushSoon(p)
+	}
+}
+
+func (p *peer) flush() {
+	p.unflushed.Store(false)
+	if c := p.current.Load(); c != nil && c.TryDrain(p.outbox) {
+		return
+	}
+	p.outbox.Wake()
+	if !p.sending.Load() && p.sending.CompareAndSwap(false, true) {
+		p.t.crew.Go(p.runSender)
+	}
+}
+
+func (p *peer) listed() *api.Node { return p.t.host.View().Node(p.id) }
+
+func (p *peer) learn(node *api.Node) {
+	listed := p.listed()
+	p.learned.Store(&sighting{node: node, listed: listed.GetAddress()})
+	if listed == nil {
+		p.t.host.Met(p.id)
+	}
+	select {
+	case p.greeted <- struct{}{}:
+	default:
+	}
+}
+
+func (p *peer) locate() *api.Node {
+	listed := p.listed()
+	if s := p.learned.Load(); s != nil && s.listed == listed.GetAddress() {
+		return s.node
+	}
+	return listed
+}

@@ -1,0 +1,167 @@
+// Package transport holds the connections that a node's loop reads and writes: the
+// links to its peers, and those of its guests. A link carries frames both ways, over
+// one connection at a time, which either node may have made.
+//
+// Of the links, it promises the host that
+//   - Send never blocks, and a frame may be lost;
+//   - a frame comes from the node that it is said to come from, and goes only to
+//     the store that the catalog lists for the node that it was sent to;
+//   - the frames that arrive from a peer do so in order, also across connections;
+//   - it is told at once when a connection breaks or cannot be made.
+//
+// A peer is dialled when there is something to send, and hung up on when there
+// has been nothing for a while, so cost follows traffic.
+package transport
+
+import (
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/sys/stopper"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Host is what a transport needs of the replica host.
+type Host interface {
+	View() *topology.View
+	// Receive keeps the frame. It must not block.
+	Receive(from uint32, frame []byte) error
+	Disconnected(node uint32)
+	// Met is told of a node of this cluster that the view does not list.
+	Met(node uint32)
+}
+
+// Transport is one node's end of all its connections.
+type Transport struct {
+	dialer  *Dialer
+	log     *slog.Logger
+	crew    *stopper.Crew
+	refused func(from net.Addr, err error)
+	self    atomic.Pointer[wire.Identity]
+	// host is set once, before ready is closed.
+	host      Host
+	ready     chan struct{}
+	conflicts chan *wire.Identity
+	tooOld    chan error
+	// numbers orders the connections.
+	numbers   atomic.Uint64
+	peers     sync.Map // node id to *peer
+	poller    *poller.Poller
+	unflushed struct {
+		sync.Mutex
+		all []flusher
+	}
+}
+
+// New returns a transport that tells callers who it is, but takes no frames
+// until it has a host.
+func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, error) {
+	sockets, err := poller.New()
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), conflicts: make(chan *wire.Identity, 1)}
+	t.refused = func(net.Addr, error) {}
+	t.tooOld = make(chan error, 1)
+	t.self.Store(self)
+	return t, nil
+}
+
+// OnRefusal has a function told of each caller whose handshake fails. It must precede Divert.
+func (t *Transport) OnRefusal(tell func(from net.Addr, err error)) { t.refused = tell }
+
+// Identity returns who this node is.
+func (t *Transport) Identity() *wire.Identity { return t.self.Load() }
+
+// SetIdentity is for a blank node that has found its cluster.
+func (t *Transport) SetIdentity(self *wire.Identity) { t.self.Store(self) }
+
+// Attach starts the flow of frames. It must precede Send, Learn and Locate.
+func (t *Transport) Attach(h Host) {
+	t.host = h
+	close(t.ready)
+}
+
+// Close hangs up on every peer.
+func (t *Transport) Close() {
+	t.crew.Stop()
+	t.poller.Close()
+}
+
+// Send queues a copy of a frame, or drops it if too much is queued for that peer.
+func (t *Transport) Send(to uint32, frame []byte) { t.peer(to).send(frame) }
+
+// Flush sends what is queued, and never blocks.
+func (t *Transport) Flush() {
+	t.unflushed.Lock()
+	all := t.unflushed.all
+	t.unflushed.all = nil
+	t.unflushed.Unlock()
+	for _, f := range all {
+		f.flush()
+	}
+}
+
+// A flusher is a peer or a guest.
+type flusher interface{ flush() }
+
+func (t *Transport) flushSoon(f flusher) {
+	t.unflushed.Lock()
+	defer t.unflushed.Unlock()
+	t.unflushed.all = append(t.unflushed.all, f)
+}
+
+// Poll gives the host the frames that have arrived, and never blocks.
+func (t *Transport) Poll() { t.poller.Poll() }
+
+// Readable returns a channel that is signalled once Poll has something to do.
+func (t *Transport) Readable() <-chan struct{} { return t.poller.Readable() }
+
+// Learn notes where a node has said that it is, for the catalog may not know of it yet,
+// or may list where it used to be. It reports whether that is another node of this cluster.
+func (t *Transport) Learn(other *wire.Identity) bool {
+	self, node := t.Identity(), other.GetNode()
+	listed := t.host.View().Node(node.GetId())
+	if other.GetCluster() != self.Cluster || node.GetId() == self.Node.Id || listed != nil && listed.Store != node.Store {
+		return false
+	}
+	t.peer(node.Id).learn(node)
+	return true
+}
+
+// Unreachable returns the listed nodes whose last dial failed.
+func (t *Transport) Unreachable() (nodes []uint32) {
+	for _, p := range t.peers.Range {
+		if p := p.(*peer); p.unreachable.Load() && p.listed() != nil {
+			nodes = append(nodes, p.id)
+		}
+	}
+	return nodes
+}
+
+// Conflicts yields nodes of other clusters: those that have dialled this node by its name, and
+// those that have answered under the name of a peer. Both recur, so only one is kept.
+func (t *Transport) Conflicts() <-chan *wire.Identity { return t.conflicts }
+
+func (t *Transport) noteConflict(other *wire.Identity) {
+	select {
+	case t.conflicts <- other:
+	default:
+	}
+}
+
+// Locate returns a node with the best address known for it, or nil.
+func (t *Transport) Locate(node uint32) *api.Node { return t.peer(node).locate() }
+
+func (t *Transport) peer(id uint32) *peer {
+	p, ok := t.peers.Load(id)
+	if !ok {
+		p, _ = t.peers.LoadOrStore(id, newPeer(t, id))
+	}
+	return p.(*peer)
+}

@@ -1,0 +1,309 @@
+// Package host runs all of one node's replicas over one log, one engine and one
+// link to each peer.
+//
+// It owns the node's lanes. Replicas are spread over the workers' lanes by
+// shard id. One more lane belongs to the node itself, for its beats and its
+// agent, so that a busy worker never makes the node seem dead.
+//
+// The host starts no goroutine outside Run, and reads the time only from its
+// Clock. A simulation calls Step instead of Run.
+//
+//	receive.go    from a socket to a lane
+//	admission.go  which of the clients' requests a lane refuses
+//	port.go       a lane's envelopes, in and out
+//	worker.go     a lane of replicas
+//	keeper.go     the node's own lane
+//	compact.go    keeping the log within its size
+package host
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Network carries frames to other nodes.
+type Network interface {
+	// Send copies the frame and never blocks. Frames to one node may be lost,
+	// or joined, but keep their order.
+	Send(to uint32, frame []byte)
+}
+
+// Config is what a host is made of.
+type Config struct {
+	Node uint32
+	// Run is random, and new at each start.
+	Run uint64
+	// Address is where the node listens.
+	Address string
+	// Marker, unless nil, is memory that outlives the process.
+	Marker *marker.Marker
+	// Superseded says that the process at an address has recovered from a copy of this disk. The node must stop.
+	Superseded func(address string)
+	View       *topology.View
+	Lanes      int
+	Logs       *raftlog.Store
+	Engine     kv.Engine
+	// Damage lists what was found, and repaired, in opening all but the Raft log.
+	Damage []error
+	// Disk, unless nil, returns the last measurement of free space. It must be cheap.
+	Disk func() *api.Disk
+	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.
+	Cold    func() bool
+	Open    shard.Opener
+	Agent   func(shard.AgentEnv) shard.Agent
+	Network Network
+	// Silence is how long a peer may be unheard before it counts as down.
+	Silence time.Duration
+	// ShedAfter is how long work may wait for a lane before writes are refused.
+	ShedAfter time.Duration
+	Checks    replica.CheckOptions
+	// Memory, unless nil, is what clients' requests may hold.
+	Memory *quota.Pool
+	Log    *slog.Logger
+	// Fatal stops the node, and does not return.
+	Fatal func(error)
+
+	// A simulation sets these. Left out, they are the real clock, a random
+	// seed, and a goroutine for each piece of work.
+	Clock   sched.Clock
+	Seed    uint64
+	Offload func(work func())
+	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks.
+	SnapshotChunkBytes int
+	// Postpone, if set, is the sched.Loop's.
+	Postpone func() bool
+	// Applying, if set, sees each entry before it is applied.
+	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
+	// CourierAbove may be lowered, to have a cluster of few nodes use couriers.
+	CourierAbove int
+}
+
+// Host is safe for concurrent use.
+type Host struct {
+	cfg      Config
+	view     atomic.Pointer[topology.View]
+	loop     *sched.Loop
+	keeper   *keeper
+	workers  []*worker
+	ports    []*port // the keeper's, then the workers'
+	offloads sync.WaitGroup
+
+	terms            replica.Terms
+	counters         replica.Counters
+	refused, dropped atomic.Uint64
+}
+
+// New opens the replicas that the logs hold, and creates those that the view adds.
+func New(cfg Config) *Host {
+	h := &Host{}
+	cfg.Silence = cmp.Or(cfg.Silence, liveness.DefaultSilence)
+	cfg.Seed = cmp.Or(cfg.Seed, rand.Uint64())
+	if cfg.Clock == nil {
+		cfg.Clock = realClock{time.Now()}
+	}
+	if cfg.Disk == nil {
+		cfg.Disk = func() *api.Disk { return nil }
+	}
+	if cfg.Cold == nil {
+		cfg.Cold = func() bool { return false }
+	}
+	if cfg.Marker == nil {
+		cfg.Marker = &marker.Marker{}
+	}
+	if cfg.Offload == nil {
+		cfg.Offload = h.offloads.Go
+	}
+	h.cfg = cfg
+	h.view.Store(cfg.View)
+
+	h.loop = sched.NewLoop(cfg.Clock)
+	h.loop.Postpone = cfg.Postpone
+	h.keeper = newKeeper(h)
+	h.keeper.openLog()
+	for range max(cfg.Lanes, 1) {
+		h.workers = append(h.workers, newWorker(h))
+	}
+	for _, err := range slices.Concat(cfg.Damage, cfg.Logs.Damage()) {
+		cfg.Log.Error("the disk is damaged; the node repairs itself", "found", err)
+		h.counters.Damage.Add(1)
+	}
+	h.recover()
+	h.keeper.lane.Post(h.keeper.start)
+	return h
+}
+
+func (h *Host) recover() {
+	var logs []*raftlog.Log
+	for _, log := range h.cfg.Logs.Logs() {
+		if log.ID() != nodeLog {
+			logs = append(logs, log)
+		}
+	}
+	replica.Recover(logs, h.cfg.View, func(shard uint32) *replica.Set { return h.workerOf(shard).replicas })
+	for _, w := range h.workers {
+		w.status.Store(&status{damaged: w.replicas.Damaged()})
+	}
+}
+
+// logsMayBeMissing reports whether a replica's whole log may have been in a gap. If the
+// other logs have been summarized since, it would have been too. It is asked before they are opened.
+func (h *Host) logsMayBeMissing() bool {
+	logs := slices.DeleteFunc(h.cfg.Logs.Logs(), func(l *raftlog.Log) bool { return l.ID() == nodeLog })
+	return len(h.cfg.Logs.Damage()) > 0 && (len(logs) == 0 || slices.ContainsFunc(logs, (*raftlog.Log).Doubtful))
+}
+
+// Run works until the context ends or the log fails.
+func (h *Host) Run(ctx context.Context, sockets sched.Sockets) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var lanes sync.WaitGroup
+	lanes.Go(func() { h.loop.Run(ctx, sockets) })
+	err := h.cfg.Logs.Run(ctx)
+	cancel()
+	lanes.Wait()
+	h.offloads.Wait()
+	h.close()
+	if err == nil {
+		_, err = h.cfg.Logs.Sync()
+	}
+	return err
+}
+
+func (h *Host) close() {
+	for _, w := range h.workers {
+		w.replicas.Close()
+	}
+}
+
+// Step gives each lane one turn. It reports whether any had work, and when the
+// next timer is due. The caller syncs the logs.
+func (h *Host) Step() (worked bool, next time.Duration) { return h.loop.Step() }
+
+// Call sends a request to a shard's leader, wherever it is. Done must not block.
+func (h *Host) Call(id uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	h.keeper.lane.Post(func() { h.keeper.Call(id, req, timeout, done) })
+}
+
+// Disconnected says that the link to a node broke, or could not be made.
+func (h *Host) Disconnected(node uint32) {
+	h.keeper.lane.Post(func() { h.keeper.monitor.Disconnected(node, h.cfg.Clock.Now()) })
+}
+
+// Met says that a node which the view does not list can be reached.
+func (h *Host) Met(node uint32) { h.keeper.lane.Post(func() { h.keeper.agent.Met(node) }) }
+
+// GiveUp passes an operator's word on to this node's replica of the catalog.
+func (h *Host) GiveUp(lost *wire.Lost) {
+	w := h.workerOf(api.CatalogShard)
+	w.lane.Post(func() { w.replicas.GiveUp(lost) })
+}
+
+// Rebuild makes this node's replica of a shard give up its state, and take a snapshot from the others.
+func (h *Host) Rebuild(shard uint32, reason string) {
+	w := h.workerOf(shard)
+	w.lane.Post(func() { w.replicas.Rebuild(shard, reason) })
+}
+
+// HandOver returns once this node leads no shard that another could, or the context ends.
+func (h *Host) HandOver(ctx context.Context) {
+	h.keeper.lane.Post(func() { h.keeper.monitor.Stop(h.cfg.Clock.Now()) })
+	for _, w := range h.workers {
+		w.lane.Post(w.replicas.Stop)
+	}
+	for leads := true; leads && ctx.Err() == nil; {
+		time.Sleep(reportInterval)
+		leads = slices.ContainsFunc(h.workers, func(w *worker) bool { return w.status.Load().canHandOver })
+	}
+}
+
+// Started reports whether every replica has had the answers that it needs to rejoin, or waits for
+// a node that is down. Until then, stopping another node could strand a shard.
+func (h *Host) Started() bool {
+	return !slices.ContainsFunc(h.workers, func(w *worker) bool { return !w.status.Load().started })
+}
+
+// Damage says what the node has found wrong with its disk. It is nil if that is nothing.
+func (h *Host) Damage() *api.Damage {
+	found, replicas := h.counters.Damage.Load(), uint32(0)
+	for _, w := range h.workers {
+		replicas += w.status.Load().damaged
+	}
+	if found == 0 && replicas == 0 {
+		return nil
+	}
+	return &api.Damage{Found: found, Replicas: replicas}
+}
+
+// Disk returns how much space the node has, or nil.
+func (h *Host) Disk() *api.Disk { return h.cfg.Disk() }
+
+// View returns the node's copy of the catalog.
+func (h *Host) View() *topology.View { return h.view.Load() }
+
+// Reports returns what the replicas last reported, by shard, and how many replicas there are.
+func (h *Host) Reports() (reports []*wire.Report, replicas int) {
+	for _, w := range h.workers {
+		s := w.status.Load()
+		reports, replicas = append(reports, s.reports...), replicas+s.replicas
+	}
+	slices.SortFunc(reports, func(a, b *wire.Report) int { return cmp.Compare(a.Shard, b.Shard) })
+	return reports, replicas
+}
+
+// Stats counts what the host has done since it started.
+type Stats struct {
+	Elections, Entries, Commands, Confirms, Fetches uint64
+	SnapshotsSent, SnapshotsInstalled               uint64
+	// Rebuilds counts the replicas that gave up their state.
+	Rebuilds uint64
+	// Differences counts the consistency checks in which a leader found one.
+	CheckedBytes, Differences uint64
+	// Damage counts the finds of damage to the node's disk, and Damaged the replicas that still lack something.
+	Damage  uint64
+	Damaged uint32
+	// Refused counts clients' requests, and Dropped peers' frames, that met a full lane.
+	Refused, Dropped uint64
+	// LaneDelay is how long work now waits for the busiest lane.
+	LaneDelay time.Duration
+}
+
+// Stats returns the counts so far.
+func (h *Host) Stats() Stats {
+	c := &h.counters
+	stats := Stats{
+		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Confirms: c.Confirms.Load(),
+		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
+		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
+		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.CheckedBytes.Load(), Differences: c.Differences.Load(),
+		Damage: c.Damage.Load(),
+	}
+	for _, w := range h.workers {
+		stats.Damaged += w.status.Load().damaged
+		stats.LaneDelay = max(stats.LaneDelay, w.lane.Delay())
+	}
+	return stats
+}
+
+type realClock struct{ start time.Time }
+
+func (c realClock) Now() time.Duration { return time.Since(c.start) }
+func (realClock) Wall() time.Time      { return time.Now().Round(0) }

@@ -1,0 +1,155 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A draft that grew beyond this is not kept for reuse.
+const keepDraftBytes = 64 << 10
+
+// port is a lane with its opening to the world. It gathers a turn's
+// envelopes into one frame for each node.
+type port struct {
+	host   *Host
+	lane   *sched.Lane
+	router *router.Router
+	view   *topology.View
+	peers  map[uint32]liveness.Peer
+
+	// serve takes requests, and other takes what is neither request nor reply.
+	serve func(shard uint32, req *shard.Request)
+	other func(from uint32, e *wire.Envelope)
+
+	drafts map[uint32]*draft
+	filled []*draft
+	local  []*wire.Envelope
+}
+
+// draft is the frame that a turn is filling for one node.
+type draft struct {
+	node  uint32
+	frame []byte
+}
+
+func newPort(h *Host, owner sched.Owner) *port {
+	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, drafts: map[uint32]*draft{}}
+	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, owner)
+	p.router = router.New(p.lane, p, cmp.Or(h.cfg.CourierAbove, router.DefaultCourierAbove))
+	h.ports = append(h.ports, p)
+	return p
+}
+
+func (p *port) View() *topology.View { return p.view }
+
+func (p *port) Peer(node uint32) liveness.Peer {
+	if node == p.host.cfg.Node {
+		return liveness.Peer{Watched: true, Disk: p.host.cfg.Disk().GetState()}
+	}
+	return p.peers[node]
+}
+
+func (p *port) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
+	wentDown = peer.Down && !p.peers[node].Down
+	if p.peers[node] = peer; !peer.Watched {
+		delete(p.peers, node)
+	}
+	if wentDown {
+		p.router.Down(node)
+	}
+	return wentDown
+}
+
+// Send encodes an envelope at once, unless it is for this node.
+func (p *port) Send(node uint32, e *wire.Envelope) {
+	if node == p.host.cfg.Node {
+		p.local = append(p.local, e)
+		return
+	}
+	d := p.drafts[node]
+	if d == nil {
+		d = &draft{node: node}
+		p.drafts[node] = d
+	}
+	if len(d.frame) == 0 {
+		p.filled = append(p.filled, d)
+	}
+	d.frame = appendEnvelope(d.frame, e)
+}
+
+func appendEnvelope(frame []byte, e *wire.Envelope) []byte {
+	size := e.SizeVT()
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, 1, protowire.BytesType), uint64(size))
+	frame = slices.Grow(frame, size)[:len(frame)+size]
+	if _, err := e.MarshalToSizedBufferVT(frame); err != nil {
+		panic(err)
+	}
+	return frame
+}
+
+func (p *port) flush() {
+	for _, d := range p.filled {
+		if d.node != 0 {
+			p.host.cfg.Network.Send(d.node, d.frame)
+		}
+		if d.frame = d.frame[:0]; cap(d.frame) > keepDraftBytes {
+			d.frame = nil
+		}
+	}
+	p.filled = p.filled[:0]
+	if len(p.local) > 0 {
+		p.host.distribute(p.host.cfg.Node, p.local)
+		p.local = nil
+	}
+}
+
+func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e) == p }
+
+func (p *port) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) {
+	for _, e := range envelopes {
+		if p.takes(e) && isUrgent(e) == urgent {
+			p.receive(from, e)
+			if !urgent {
+				p.lane.Yield()
+			}
+		}
+	}
+}
+
+func (p *port) receive(from uint32, e *wire.Envelope) {
+	switch {
+	case e.Onward != 0:
+		p.host.keeper.courier.Take(p, from, e)
+	case e.GetRequest() != nil:
+		p.take(from, e)
+	case e.Call != 0:
+		p.router.Receive(from, e)
+	default:
+		p.other(from, e)
+	}
+}
+
+func (p *port) take(from uint32, e *wire.Envelope) {
+	var req *shard.Request
+	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: cmp.Or(e.Origin, from), Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
+		if e.Call == 0 {
+			return
+		}
+		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
+		if reply.Error == nil {
+			answer.Tenure = req.Tenure
+		}
+		p.Send(router.WayBack(from, e, answer), answer)
+	})
+	req.Attested, req.Memory = e.Attested, p.host.cfg.Memory
+	p.serve(e.ToShard, req)
+}

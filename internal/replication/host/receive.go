@@ -1,0 +1,173 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The way in: a client's request or a peer's frame goes to the lane that owns its
+// shard. All of this runs off the lanes, as a rule on the loop between turns.
+
+const (
+	defaultTimeout = 5 * time.Second
+	maxTimeout     = time.Minute
+	// A lane with so many posts waiting drops what peers send it.
+	maxBacklog = 1 << 16
+	// A frame's answers to rounds seldom need more.
+	answerBytes = 2 << 10
+)
+
+// Submit gives a client's request to this node's replica of a shard. Respond is
+// called once, and must not block. Cancelled, unless nil, reports whether the client has gone.
+func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
+	w := h.workerOf(id)
+	if err := w.admit(req); err != nil {
+		h.refused.Add(1)
+		respond(&wire.Reply{Error: err})
+		return
+	}
+	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
+		w.admission.open.Add(-1)
+		respond(reply)
+	})
+	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
+	w.admission.open.Add(1)
+	serve := func() {
+		w.lane.Foreground()
+		if req.Detour {
+			w.askFor(id, r)
+		} else {
+			w.replicas.Serve(id, r)
+		}
+	}
+	if isLookup(req) {
+		w.lane.Hurry(serve)
+	} else {
+		w.lane.Post(serve)
+	}
+}
+
+// askFor asks a shard's leader in the place of a client that cannot reach it. The
+// request may arrive there many times, so only a logged result settles a write.
+func (w *worker) askFor(id uint32, r *shard.Request) {
+	req := &wire.Request{CatalogVersion: r.CatalogVersion, Account: r.Account, Op: r.Op}
+	write := req.GetWrite()
+	if write != nil {
+		if len(write.RequestId) == 0 {
+			r.Fail(api.Errorf(api.Error_INVALID, "a write needs a request id to take a detour"))
+			return
+		}
+		write.Retry = true
+	}
+	w.router.Call(id, id, req, r.Deadline-w.lane.Now(), func(reply *wire.Reply) {
+		if err := reply.Error; write != nil && err != nil && !err.Logged {
+			reply = &wire.Reply{Error: err.InDoubt()}
+		}
+		r.Reply(reply)
+	})
+}
+
+// Receive takes a frame from a peer, and keeps it.
+func (h *Host) Receive(from uint32, data []byte) error {
+	var frame wire.Frame
+	if err := frame.UnmarshalVTUnsafe(data); err != nil {
+		return fmt.Errorf("frame from node %d: %w", from, err)
+	}
+	for _, e := range frame.Envelopes {
+		if chunk := e.GetSnapshotChunk(); e.Body == nil || chunk != nil && len(chunk.ProtoReflect().GetUnknown()) > 0 {
+			return fmt.Errorf("an envelope from node %d is %w", from, wire.ErrUnknown)
+		}
+	}
+	h.distribute(from, frame.Envelopes)
+	return nil
+}
+
+// distribute posts envelopes to their lanes, at most two posts for each lane.
+func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
+	left := h.answerConfirms(from, envelopes)
+	for _, p := range h.ports {
+		urgent, plain := false, false
+		for _, e := range left {
+			if p.takes(e) {
+				urgent, plain = urgent || isUrgent(e), plain || !isUrgent(e)
+			}
+		}
+		if (urgent || plain) && p.lane.Backlog() > maxBacklog {
+			h.dropped.Add(1)
+			continue
+		}
+		if urgent {
+			p.lane.Hurry(func() { p.receiveAll(from, left, true) })
+		}
+		if plain {
+			p.lane.Post(func() { p.receiveAll(from, left, false) })
+		}
+	}
+}
+
+// answerConfirms returns the envelopes that are left, with the answers among them if they are for this node.
+func (h *Host) answerConfirms(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
+	frame := bufpool.Pool.Get(answerBytes)
+	defer bufpool.Pool.Put(frame)
+	answers := (*frame)[:0]
+	left := envelopes[:0]
+	for _, e := range envelopes {
+		ask := e.GetConfirm()
+		if ask == nil || ask.Ack {
+			left = append(left, e)
+		} else if h.terms.Answer(ask) {
+			*e = wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: e.Body}
+			if from == h.cfg.Node {
+				left = append(left, e)
+			} else {
+				answers = appendEnvelope(answers, e)
+			}
+		}
+	}
+	if len(answers) > 0 {
+		h.cfg.Network.Send(from, answers)
+	}
+	return left
+}
+
+// isUrgent reports whether an envelope is a step of a lookup.
+func isUrgent(e *wire.Envelope) bool {
+	switch body := e.Body.(type) {
+	case *wire.Envelope_Request:
+		return isLookup(body.Request)
+	case *wire.Envelope_Reply:
+		return body.Reply.GetRead() != nil || body.Reply.GetQuery() != nil || body.Reply.GetBucket() != nil
+	}
+	return e.GetConfirm() != nil
+}
+
+func isLookup(req *wire.Request) bool {
+	switch req.Op.(type) {
+	case *wire.Request_Query, *wire.Request_Get, *wire.Request_Read, *wire.Request_Bucket, *wire.Request_Relay:
+		return true
+	}
+	return false
+}
+
+// workerOf hashes the id, since placement deals out consecutive ids in rounds.
+func (h *Host) workerOf(id uint32) *worker {
+	return h.workers[uint64(id*0x9E3779B1)*uint64(len(h.workers))>>32]
+}
+
+func (h *Host) portOf(e *wire.Envelope) *port {
+	if e.ToShard == 0 || e.Onward != 0 {
+		return h.keeper.port
+	}
+	return h.workerOf(e.ToShard).port
+}
+
+func (h *Host) deadline(req *wire.Request) time.Duration {
+	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
+	return h.cfg.Clock.Now() + min(timeout, maxTimeout)
+}

@@ -1,0 +1,90 @@
+package host
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const reportInterval = 2 * shard.TickInterval
+
+// worker is a lane that runs replicas.
+type worker struct {
+	*port
+	replicas  *replica.Set
+	admission admission
+	status    atomic.Pointer[status]
+}
+
+type status struct {
+	reports     []*wire.Report
+	replicas    int
+	canHandOver bool
+	// started stays set once the replicas have first got as far with rejoining as they can.
+	started bool
+	damaged uint32
+}
+
+func newWorker(h *Host) *worker {
+	w := &worker{}
+	w.status.Store(&status{})
+	w.admission.init(h.cfg.ShedAfter)
+	w.port = newPort(h, w)
+	w.replicas = replica.NewSet(replica.Site{
+		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.keeper.firstRun, Incarnation: h.keeper.meta.Incarnation,
+		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
+		Lane: w.lane, Router: w.router,
+		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
+		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
+		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,
+		LogsMissing: h.logsMayBeMissing(),
+	})
+	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
+	w.lane.Every(shard.TickInterval, func() {
+		w.admission.tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
+		w.lane.HoldBackground(w.admission.refusing())
+		w.router.Tick()
+		w.replicas.Tick()
+	})
+	w.lane.Every(reportInterval, func() {
+		reports, replicas := w.replicas.Reports()
+		started := w.status.Load().started || !w.replicas.Asking()
+		w.status.Store(&status{reports, replicas, w.replicas.CanHandOver(), started, w.replicas.Damaged()})
+	})
+	return w
+}
+
+func (w *worker) FlushUrgent() {
+	w.replicas.StartConfirms()
+	w.flush()
+}
+
+func (w *worker) Flush() {
+	w.replicas.StartConfirms()
+	w.replicas.Flush()
+	w.flush()
+}
+
+func (w *worker) setView(view *topology.View) {
+	w.view = view
+	w.replicas.Fill(w.owns)
+	w.replicas.HeedGiveUps()
+}
+
+func (w *worker) viewSaved(view *topology.View) {
+	w.replicas.Prune(view)
+	w.replicas.Fill(w.owns) // A new replica may have waited for an old one of its shard to go.
+}
+
+func (w *worker) owns(shard uint32) bool { return w.host.workerOf(shard) == w }
+
+func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
+	if w.setPeer(node, peer) {
+		w.replicas.PeerDown(node)
+	}
+}

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// What damage costs a replica depends on what it has lost.
+//
+//   - Entries that its state has applied: nothing. The log forgets them.
+//   - Other entries: it is damaged, and goes on with the log up to the first of them. Meanwhile it
+//     asks the other replicas for them, which needs no leader. Once it has them all it is as it was.
+//     So two replicas that have lost different entries mend each other.
+//   - Its state, or perhaps its vote: it is damaged until a leader has brought it up to date.
+//     If it knows where its log ended, a second damaged replica need not hold that up (package rejoin).
+//
+// The method is from Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage", 2018.
+
+const (
+	mendInterval = 200 * time.Millisecond
+	mendBytes    = 256 << 10
+	// Damage to what was written after the last summaries leaves every replica of the node in doubt.
+	summaryInterval = time.Second
+)
+
+// align makes the log go on from the state. After a crash it already does.
+func (r *replica) align() {
+	end := r.knownEnd()
+	whole := r.log.Align(r.applied.Index, r.applied.Term)
+	_, holed := r.log.Hole()
+	if whole && !holed {
+		return
+	}
+	r.set.mustHaveOthers(r.shard)
+	if end != nil && (end.Term < r.applied.Term || end.Index < r.applied.Index) {
+		end = nil // The log is older than the state, so it may have gone on further than either.
+	}
+	r.noteDamage("this replica has lost entries, votes or state, and gets them from the others",
+		"applied", r.applied.Index, "log_kept_through", r.log.LastIndex(), "log_ended_at", end.GetIndex())
+	r.markDamaged(end)
+	r.log.SetMeta(wire.Encode(r.meta))
+}
+
+// mustHaveOthers stops the node if nobody could give a shard's replica back what it has lost.
+// The loss is not yet noted in the log, so every start finds the same.
+func (s *Set) mustHaveOthers(shard uint32) {
+	if len(s.View().Shard(shard).GetMembers()) == 1 {
+		s.Fatal(fmt.Errorf("the only replica of shard %d has lost part of its log or state; keep the data directory, and restore a backup", shard))
+	}
+}
+
+// knownEnd returns where the log ends with its lost entries, or nil if that or the vote is in doubt.
+func (r *replica) knownEnd() *wire.LogEnd {
+	index, term := r.log.End()
+	if r.log.Doubtful() || term == 0 {
+		return nil
+	}
+	return &wire.LogEnd{Term: term, Index: index}
+}
+
+// markDamaged adds a loss to those that are not yet made good. The caller stores the meta.
+func (r *replica) markDamaged(end *wire.LogEnd) {
+	if earlier := r.meta.FormerEnd; r.meta.Damaged && end != nil && (earlier == nil || endsBefore(end, earlier)) {
+		end = earlier
+	}
+	r.meta.Damaged, r.meta.FormerEnd = true, end
+}
+
+func endsBefore(a, b *wire.LogEnd) bool {
+	return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index
+}
+
+func (r *replica) noteDamage(what string, details ...any) {
+	r.logger.Error(what, details...)
+	r.set.Counters.Damage.Add(1)
+}
+
+// Damaged counts the replicas that have yet to get back what they have lost.
+func (s *Set) Damaged() (count uint32) {
+	for _, r := range s.replicas {
+		if r.meta.Damaged {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *replica) tickMend(now time.Duration) {
+	if r.meta.Damaged && now >= r.mendAt {
+		r.mendAt = now + mendInterval
+		for _, m := range r.set.View().Shard(r.shard).GetMembers() {
+			if m.Node != r.set.Self {
+				r.askForHole(m.Node)
+			}
+		}
+	}
+}
+
+func (r *replica) askForHole(node uint32) {
+	if h, ok := r.log.Hole(); ok {
+		query := &wire.Mend{First: h.First, Last: h.Last, Anchor: &wire.LogEnd{Term: h.AnchorTerm, Index: h.Anchor}}
+		r.send(node, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: query}})
+	}
+}
+
+// receiveMend needs no term and no phase. An index and a term name the same entries in every log of the shard.
+func (r *replica) receiveMend(from uint32, m *wire.Mend) {
+	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: m.Anchor.GetTerm()}
+	if len(m.Entries) == 0 {
+		r.lend(from, m, hole)
+		return
+	}
+	r.flush() // If Raft has taken other entries, the hole is gone.
+	if current, ok := r.log.Hole(); !ok || current != hole || !r.meta.Damaged {
+		return
+	}
+	lent := make([]*raftpb.Entry, len(m.Entries))
+	for i, e := range m.Entries {
+		lent[i] = &raftpb.Entry{Index: new(m.First + uint64(i)), Term: new(e.Term), Type: raftpb.EntryType(e.Type).Enum(), Data: slices.Clone(e.Data)}
+	}
+	mended, err := r.log.Mend(lent)
+	if err != nil {
+		r.set.Fatal(err)
+	}
+	if mended {
+		r.restartMended()
+	} else {
+		r.askForHole(from)
+	}
+}
+
+func (r *replica) lend(to uint32, query *wire.Mend, hole raftlog.Hole) {
+	answer := &wire.Mend{First: query.First, Last: query.Last, Anchor: query.Anchor}
+	for _, e := range r.log.Lend(hole, mendBytes) {
+		answer.Entries = append(answer.Entries, &wire.RaftEntry{Term: e.GetTerm(), Type: uint32(e.GetType()), Data: e.Data})
+	}
+	if len(answer.Entries) > 0 {
+		r.send(to, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: answer}})
+	}
+}
+
+func (r *replica) restartMended() {
+	r.logger.Info("this replica has its lost entries back")
+	if former := r.meta.FormerEnd; former != nil && !endsBefore(r.knownEnd(), former) {
+		r.meta.Damaged, r.meta.FormerEnd = false, nil
+		r.log.SetMeta(wire.Encode(r.meta))
+	}
+	r.save()
+	r.close()
+	r.set.reopen(r).awaitSync() // Raft takes the log that it starts with to be durable.
+}
+
+// summaries paces a lane's summaries. They end two rounds after the node's last entry,
+// so that an idle node writes none, and damage to one round leaves the other.
+type summaries struct {
+	dueAt      time.Duration
+	appended   uint64
+	roundsLeft int
+}
+
+func (s *Set) tickSummaries() {
+	pace, now := &s.summaries, s.Lane.Now()
+	if now < pace.dueAt {
+		return
+	}
+	pace.dueAt = now + summaryInterval
+	if appended := s.Logs.Appended(); appended != pace.appended {
+		pace.appended, pace.roundsLeft = appended, 2
+	}
+	if pace.roundsLeft == 0 {
+		return
+	}
+	pace.roundsLeft--
+	for _, r := range s.replicas {
+		r.log.Summarize()
+	}
+}

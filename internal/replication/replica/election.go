@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Followers do not count ticks. They trust a leader for as long as its node is
+// alive, so an idle shard costs one heartbeat a second, and a dead node's shards
+// all campaign the moment that it is missed.
+
+const (
+	// The voters campaign in an agreed order, this far apart, to avoid split votes.
+	stagger = 15 * time.Millisecond
+	// After a start the order is slower, so that the preferred leader wins even if it starts a little late.
+	startDelay = 300 * time.Millisecond
+	// A campaign is repeated after this long, doubling up to maxCampaignWait for the sake of slow disks.
+	campaignWait    = 60 * time.Millisecond
+	maxCampaignWait = time.Second
+	// A leader whose node is alive is given up after this long without a word.
+	leaderTimeout = 4 * idleHeartbeat
+)
+
+type election struct {
+	// The replica that leads, or 0.
+	leader  uint64
+	heardAt time.Duration
+	// The last replica that wrote, and its node. A replica that is behind may know neither.
+	sender     uint64
+	senderNode uint32
+
+	campaignAt time.Duration
+	backoff    time.Duration
+	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
+	heldVote *wire.RaftMessage
+	heldAt   time.Duration
+	// Raft is looking for where a follower's log ends, so empty appends matter in this turn.
+	probing bool
+}
+
+func (r *replica) nodeOf(id uint64) uint32 {
+	if id == r.sender {
+		return r.senderNode
+	}
+	return r.member(id).GetNode()
+}
+
+func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
+	r.sender, r.senderNode = w.From, from
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.receiveVote(w)
+		return
+	case raftpb.MsgPreVoteResp:
+		r.learnOfChange(w)
+	case raftpb.MsgTimeoutNow:
+		if !r.normal() || r.set.stopping {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		r.checkMatch(w)
+		fallthrough
+	case raftpb.MsgApp:
+		if r.leader == w.From {
+			r.heardAt = r.set.Lane.Now()
+		}
+	case raftpb.MsgHeartbeatResp:
+		if r.term != nil && !r.term.mayProbe(w.From) {
+			return
+		}
+		r.probing = true
+	case raftpb.MsgAppResp:
+		if r.term != nil && r.term.holdAck(w) {
+			return
+		}
+		r.probing = r.probing || w.Reject
+	}
+	r.step(r.decode(w))
+}
+
+func (r *replica) receiveVote(w *wire.RaftMessage) {
+	now := r.set.Lane.Now()
+	preVote := raftpb.MessageType(w.Type) == raftpb.MsgPreVote
+	if w.From == r.leader {
+		r.leaderLost(stagger) // It has stepped down, or restarted.
+	}
+	if later := w.Term - 1; preVote && later > r.raft.BasicStatus().GetTerm() {
+		// The asker is already in a later term. A leader whose own voters have all
+		// been replaced meanwhile would hear of that from nobody else.
+		r.enterTerm(later)
+		r.flush()
+	}
+	if preVote && r.leader != 0 {
+		r.heldVote, r.heldAt = w, now
+		if r.term != nil {
+			r.term.heartbeatAt = now // Let the doubter hear from us.
+		}
+		return
+	}
+	candidate := rejoin.Position{Term: w.LogTerm, Index: w.Index}
+	if !r.rejoin.MayVoteFor(candidate) {
+		return
+	}
+	r.step(r.decode(w))
+	if !candidate.Before(r.lastEntry()) {
+		r.campaignAt = max(r.campaignAt, now+r.backoff) // Give it time to win.
+	} else if preVote && r.backoff == campaignWait {
+		r.campaign() // It cannot win, and this replica can.
+	}
+}
+
+// A replica that has applied its own removal cannot campaign. If its log is the
+// longest, it also refuses those who still count it as a voter, and with the leader
+// lost nobody would ever win. So a refusal names the last change of the group, and
+// a candidate that has that entry takes it as committed.
+func (r *replica) nameLastChange(refusal *wire.RaftMessage) {
+	if term, err := r.log.Term(r.applied.Group.Index); err == nil {
+		refusal.Commit, refusal.LogTerm = r.applied.Group.Index, term
+	}
+}
+
+func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
+	if refusal.Commit <= r.raft.BasicStatus().GetCommit() {
+		return
+	}
+	r.flush() // The log must hold all that Raft does.
+	if term, err := r.log.Term(refusal.Commit); err == nil && term == refusal.LogTerm && r.leader == 0 {
+		// Raft takes a commit index only from a leader, which is then forgotten.
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &refusal.From, Term: new(r.raft.BasicStatus().GetTerm()), Commit: &refusal.Commit})
+		r.leaderLost(stagger)
+	}
+}
+
+func (r *replica) roleChanged(state *raft.SoftState) {
+	if state.RaftState != raft.StateLeader {
+		r.endTerm()
+	} else if r.term == nil {
+		r.beginTerm()
+	}
+	switch {
+	case state.Lead != 0:
+		r.leader, r.heardAt, r.heldVote = state.Lead, r.set.Lane.Now(), nil
+		r.releaseParked()
+	case r.leader != 0:
+		// A newer term has begun, and its candidate is at work.
+		r.leader, r.backoff = 0, campaignWait
+		r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(2*campaignWait)
+	}
+}
+
+func (r *replica) peerDown(node uint32) {
+	if r.term != nil {
+		r.term.peerDown(node)
+	} else if r.leader != 0 && r.nodeOf(r.leader) == node {
+		r.leaderLost(stagger)
+	}
+}
+
+// leaderLost schedules this replica's campaign by its place in the order.
+func (r *replica) leaderLost(step time.Duration) {
+	_ = r.raft.ForgetLeader() // It fails only in a mode that we do not use.
+	r.touch()
+	r.flush() // Raft reports only changes, and must see this one before the leader's next message.
+	now, wait := r.set.Lane.Now(), time.Duration(r.rank())*step
+	r.leader, r.backoff, r.campaignAt = 0, campaignWait, now+wait
+	if held := r.heldVote; held != nil && now-r.heldAt < maxCampaignWait {
+		r.heldVote = nil
+		r.receiveVote(held)
+	}
+	r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
+}
+
+// rank returns how many live voters should campaign before this one. The
+// preferred leader is first; the rest rotate by shard, to share a dead node's load.
+func (r *replica) rank() int {
+	voters := r.voters()
+	preferred := r.set.View().Shard(r.shard).GetPreferredLeader()
+	if preferred == r.set.Self {
+		return 0
+	}
+	rank, behind := 0, false
+	for i := range voters {
+		v := voters[(i+int(r.shard))%len(voters)]
+		behind = behind || v.Replica == r.id
+		if (!behind || v.Node == preferred) && !r.set.Peer(v.Node).Down {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (r *replica) tickFollower(now time.Duration) {
+	switch {
+	case r.term != nil:
+	case r.leader == 0:
+		if now >= r.campaignAt {
+			r.campaign()
+		}
+	case now-r.heardAt > leaderTimeout || r.set.Peer(r.nodeOf(r.leader)).Down:
+		r.leaderLost(stagger)
+	}
+}
+
+func (r *replica) campaign() {
+	if !r.normal() {
+		return
+	}
+	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(r.backoff)
+	r.backoff = min(r.backoff*3/2, maxCampaignWait)
+	_ = r.raft.Campaign() // Raft ignores it for a learner.
+	r.touch()
+}
+
+// stepDown makes a leader a follower in the same term. Raft does that when two
+// checks in a row find no active quorum, and the first check clears the marks.
+func (r *replica) stepDown() {
+	for range 2 {
+		r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	if r.raft.BasicStatus().RaftState != raft.StateLeader {
+		r.endTerm()
+	}
+}
+
+// enterTerm makes this replica a follower in a later term, with no leader.
+func (r *replica) enterTerm(term uint64) {
+	r.step(&raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A log names the space that holds its state, and a space that no log names is an orphan.
+// A crash leaves only orphans that nobody needs. But a log that is damaged, or older than the
+// engine, may fail to name what is the shard's last copy. So a replica that has lost its state
+// takes an orphan that lists it as a member: any whole state is one that its shard has committed.
+
+// Recover opens the replicas that the last run left, and deletes the spaces that none of them needs.
+func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard uint32) *Set) {
+	site := setOf(api.CatalogShard)
+	found := findSpaces(site.Engine)
+	metas := make([]*wire.ReplicaMeta, len(logs))
+	for i, log := range logs {
+		metas[i] = &wire.ReplicaMeta{}
+		wire.MustDecode(metas[i], log.Meta())
+		found.keep(metas[i].Space)
+		found.keep(metas[i].FormerSpace)
+	}
+	for i, log := range logs {
+		setOf(metas[i].Shard).recover(log, metas[i], found)
+	}
+	for _, sh := range view.Shards() {
+		for _, m := range sh.Members {
+			if s := setOf(sh.Id); m.Node == site.Self && s.byShard[sh.Id] == nil {
+				s.recoverFromState(sh, m, view.Version, found)
+			}
+		}
+	}
+	for _, space := range found {
+		if !space.kept {
+			site.Engine.Drop(space.id)
+		}
+	}
+}
+
+func (s *Set) recover(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
+	s.Logs.Adopt(log)
+	other := s.byShard[meta.Shard]
+	if other != nil {
+		// One was removed before the other was made, and a gap has swallowed that. Ids rise, and logs come in their order.
+		s.remove(other)
+	}
+	if meta.Space == 0 { // Every record of its meta is lost.
+		log.Remove()
+		s.Logs.Submit(nil) // Another lane may make it again.
+		return
+	}
+	named, replayable := found.byID(meta.Space), meta.Founders != nil && log.FirstIndex() <= 2
+	if !named.whole() && !replayable && log.LastIndex() > 0 {
+		if named != nil {
+			named.kept = false // It is part of a snapshot.
+			meta.Space = s.newSpace()
+		}
+		if orphan := found.adopt(log.ID()); orphan != nil {
+			meta.Space, meta.Founders = orphan.id, nil
+		}
+		log.SetMeta(wire.Encode(meta))
+	}
+	s.add(log, meta)
+}
+
+// recoverFromState opens a replica that has lost its whole log, if its state is there.
+func (s *Set) recoverFromState(sh *api.Shard, m *api.Member, version uint64, found spaces) {
+	if orphan := found.adopt(m.Replica); orphan != nil {
+		s.add(s.Logs.Create(m.Replica), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version})
+	}
+}
+
+// spaces are what the engine held at the start.
+type spaces []*foundSpace
+
+type foundSpace struct {
+	id      uint64
+	applied *wire.Applied // nil unless it holds a whole state
+	kept    bool
+}
+
+func (f *foundSpace) whole() bool { return f != nil && f.applied != nil }
+
+func findSpaces(engine kv.Engine) (found spaces) {
+	for _, id := range engine.Spaces() {
+		f, space := &foundSpace{id: id}, engine.Space(id)
+		if stored := space.Get(appliedKey); stored != nil {
+			f.applied = &wire.Applied{}
+			wire.MustDecode(f.applied, stored)
+		}
+		space.Close()
+		found = append(found, f)
+	}
+	return found
+}
+
+func (found spaces) byID(id uint64) *foundSpace {
+	for _, f := range found {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (found spaces) keep(id uint64) {
+	if f := found.byID(id); f != nil {
+		f.kept = true
+	}
+}
+
+// adopt keeps and returns the latest orphan that lists a replica, or nil. A founder's first
+// state does not count: it can be durable before its log is, and holds nothing.
+func (found spaces) adopt(replica uint64) (latest *foundSpace) {
+	for _, f := range found {
+		group := f.applied.GetGroup()
+		listed := memberOf(group.GetVoters(), replica) != nil || memberOf(group.GetLearners(), replica) != nil
+		if !f.kept && listed && f.applied.Index > 1 && (latest == nil || f.applied.Index > latest.applied.Index) {
+			latest = f
+		}
+	}
+	if latest != nil {
+		latest.kept = true
+	}
+	return latest
+}

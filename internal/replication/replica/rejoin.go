@@ -1,0 +1,331 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Package rejoin decides what a replica may do after a restart. This file carries that out:
+// it sends the questions and answers, stores the crash vector, and keeps Raft in step with it.
+
+const (
+	askInterval = 200 * time.Millisecond
+	// A replica with more entries than this to apply does not answer yet, since it would have to read them all.
+	maxUnapplied = 1024
+)
+
+type rejoining struct {
+	rejoin *rejoin.State
+	// These pace the questions, and the vectors that are sent to replicas that have another.
+	askAt, tellAt time.Duration
+}
+
+// resume has a replica recover, unless it was normal earlier in this incarnation of its node.
+func (r *replica) resume() {
+	r.rejoin = rejoin.Resume(r.id, r.meta.Vector)
+	if r.meta.NormalIn != r.set.Incarnation || r.meta.Damaged {
+		r.recover()
+	}
+}
+
+func (r *replica) recover() {
+	// The last run may have applied the entries after the commit index too, for that is not synced by itself.
+	_, _, commit := r.log.HardState()
+	r.rejoin.Recover(rejoin.Start{
+		Nonce: r.set.Lane.Rand().Uint64(), Address: r.set.Address, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
+		Changes: r.changesAfter(max(commit, r.applied.Index)),
+	})
+	r.storeRejoin()
+}
+
+// storeRejoin logs the vector and the phase. They are then durable before any later entry or vote is.
+func (r *replica) storeRejoin() {
+	r.meta.Vector, r.meta.NormalIn = r.rejoin.Vector(), 0
+	if r.normal() {
+		r.meta.NormalIn, r.meta.Damaged, r.meta.FormerEnd = r.set.Incarnation, false, nil
+	}
+	r.log.SetMeta(wire.Encode(r.meta))
+}
+
+func (r *replica) normal() bool { return r.rejoin.Phase() == rejoin.Normal }
+
+func (r *replica) facts() rejoin.Facts {
+	return rejoin.Facts{
+		Group: r.applied.Group, Last: r.lastEntry(), Plan: r.set.View().Shard(r.shard),
+		Down: func(node uint32) bool { return r.set.Peer(node).Down },
+	}
+}
+
+func (r *replica) tickRejoin(now time.Duration) {
+	if r.normal() {
+		return
+	}
+	if now >= r.askAt {
+		r.askAt = now + askInterval
+		facts := r.facts()
+		for _, m := range r.rejoin.ToAsk(facts) {
+			query := &wire.RejoinQuery{From: r.id, To: m.Replica, Vector: r.rejoin.Vector(), PlacementVersion: r.rejoin.NewestGroup(facts).PlacementVersion}
+			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: query}})
+		}
+	}
+	r.advanceRejoin()
+}
+
+func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
+	r.merge(q.From, q.Vector)
+	r.flush() // The log must hold all that Raft does.
+	status := r.raft.BasicStatus()
+	unapplied := status.GetCommit() - r.applied.Index
+	if unapplied > maxUnapplied || unapplied > 0 && r.rejoin.Phase() == rejoin.Recovering {
+		return // It is still replaying its log, and will be asked again.
+	}
+	if r.rejoin.Phase() > rejoin.Normal {
+		r.tellVector(from, q.From)
+		return
+	}
+	changes := r.changesAfter(r.applied.Index)
+	answer := &wire.RejoinAnswer{
+		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
+		Term: status.GetTerm(), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
+	}
+	// Whatever committed entries a learner holds, some voter reports too. And since
+	// it cannot campaign, a target that only it had reached would block everyone.
+	if memberOf(r.applied.Group.Voters, r.id) != nil {
+		last := r.lastEntry()
+		answer.LastTerm, answer.LastIndex = last.Term, last.Index
+	}
+	// The answer promises that the asker's earlier incarnations stay fenced, also after a crash.
+	r.set.AfterSync(func() {
+		r.send(from, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}})
+	})
+}
+
+// answerForAbsent says "nothing" for a replica that this node has yet to hear of. If that
+// is one of the catalog's, the node will not hear before the asker has rejoined.
+func (s *Set) answerForAbsent(from, shard uint32, q *wire.RejoinQuery) {
+	if s.View().Version < q.PlacementVersion {
+		answer := &wire.RejoinAnswer{From: q.To, To: q.From, Vector: q.Vector, Absent: true, Damaged: true}
+		s.Send(from, &wire.Envelope{ToShard: shard, FromShard: shard, Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}})
+	}
+}
+
+func (r *replica) rejoinAnswered(a *wire.RejoinAnswer) {
+	r.merge(a.From, a.Vector)
+	r.rejoin.Answered(a)
+	r.advanceRejoin()
+}
+
+func (r *replica) advanceRejoin() {
+	before := r.rejoin.Phase()
+	if before > rejoin.CatchingUp {
+		return
+	}
+	if before == rejoin.Recovering && r.applied.Index < r.raft.BasicStatus().GetCommit() {
+		return // Its own log may still change the group.
+	}
+	term := r.rejoin.Advance(r.facts())
+	if term != 0 {
+		r.enterRaft(term)
+	}
+	if r.normal() {
+		r.storeRejoin()
+	}
+}
+
+// enterRaft starts Raft afresh in a term, or in its own if that is later, with the vote of that term spent.
+func (r *replica) enterRaft(term uint64) {
+	r.flush()
+	status := r.raft.BasicStatus()
+	term = max(term, status.GetTerm(), shard.FirstTermOfEra(r.rejoin.CountGivenUp()))
+	vote := r.id
+	if term == status.GetTerm() && status.GetVote() != 0 {
+		vote = status.GetVote()
+	}
+	r.log.SetHardState(term, vote, status.GetCommit())
+	r.awaitSync()
+	r.startRaft()
+}
+
+// reportWaiting says for whom a replica waits, or returns nil if it is on its way.
+func (r *replica) reportWaiting() *wire.Report {
+	report := &wire.Report{Shard: r.shard}
+	for _, m := range r.rejoin.WaitingFor(r.facts()) {
+		if !r.rejoin.IsGivenUp(m.Replica) {
+			report.WaitingFor = append(report.WaitingFor, m.Node)
+		}
+	}
+	if len(report.WaitingFor) == 0 && r.rejoin.Phase() != rejoin.Recovering {
+		return nil
+	}
+	if r.meta.Damaged {
+		report.WaitingDamaged = r.id
+	}
+	return report
+}
+
+// heeds reports whether a message comes from a replica that has the same vector. If not, it starts their exchange.
+func (r *replica) heeds(from uint32, hash, sender, recipient uint64) bool {
+	if recipient != r.id {
+		return false
+	}
+	if hash == r.rejoin.Hash() {
+		return r.rejoin.InRaft()
+	}
+	if now := r.set.Lane.Now(); now >= r.tellAt {
+		r.tellAt = now + shard.TickInterval/10
+		r.tellVector(from, sender)
+	}
+	return false
+}
+
+func (r *replica) tellVector(node uint32, to uint64) {
+	r.send(node, &wire.Envelope{Body: &wire.Envelope_CrashVector{CrashVector: &wire.CrashVector{From: r.id, To: to, Vector: r.rejoin.Vector()}}})
+}
+
+// receiveVector answers if the sender still lacks something. That ends once the two are equal.
+func (r *replica) receiveVector(from uint32, v *wire.CrashVector, hash uint64) {
+	r.merge(v.From, v.Vector)
+	if hash != r.rejoin.Hash() && r.rejoin.Phase() != rejoin.GivenUp {
+		r.tellVector(from, v.From)
+	}
+}
+
+func (r *replica) merge(from uint64, theirs []*wire.Incarnation) {
+	before := r.rejoin.Phase()
+	if fenced := r.rejoin.Merge(from, theirs); len(fenced) > 0 {
+		r.vectorChanged(before, fenced)
+	}
+}
+
+// giveUp carries out an operator's word for the members that it is true of.
+func (r *replica) giveUp(lost func(*api.Member) bool) {
+	facts, before := r.facts(), r.rejoin.Phase()
+	group, plan := r.rejoin.NewestGroup(facts), facts.Plan
+	var fenced []uint64
+	for _, m := range slices.Concat(group.Voters, group.Learners, r.rejoin.WaitingFor(facts), plan.GetMembers()) {
+		if lost(m) && r.rejoin.GiveUp(m.Replica, plan.GetVersion()) {
+			fenced = append(fenced, m.Replica)
+		}
+	}
+	if len(fenced) > 0 {
+		r.vectorChanged(before, fenced)
+	}
+}
+
+// vectorChanged makes sure that no majority counts both a fenced incarnation and a replica that knew it to be fenced.
+func (r *replica) vectorChanged(before rejoin.Phase, fenced []uint64) {
+	r.storeRejoin()
+	r.showTerm()
+	if r.incoming != nil && (!r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.from)) {
+		r.abandonIncoming()
+	}
+	switch phase := r.rejoin.Phase(); {
+	case phase == rejoin.Recovering:
+		if slices.Contains(fenced, r.id) {
+			r.askAt = 0
+		}
+	case !r.rejoin.InRaft():
+		if phase != before {
+			r.withdraw()
+		}
+	case slices.ContainsFunc(fenced, r.rejoin.IsGivenUp):
+		r.regroup()
+	case r.term != nil && r.term.forget(fenced):
+	case r.raft.BasicStatus().RaftState == raft.StateLeader, r.raft.BasicStatus().RaftState == raft.StateCandidate:
+		// Raft has no other way to forget a vote or an acknowledgement.
+		r.enterTerm(r.raft.BasicStatus().GetTerm() + 1)
+	case slices.Contains(fenced, r.leader):
+		r.leaderLost(stagger)
+	}
+}
+
+// forget drops what fenced followers have said. It reports false if Raft has counted some of it towards a commit that is still to come.
+func (t *term) forget(fenced []uint64) bool {
+	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })
+	status := t.r.raft.Status()
+	for _, id := range fenced {
+		t.follower(id).confirmed = 0
+		if status.Progress[id].Match > status.GetCommit() {
+			return false
+		}
+	}
+	return true
+}
+
+// withdraw ends the part of a replica that has been superseded or given up. Its data stays until the catalog drops it.
+func (r *replica) withdraw() {
+	r.endTerm()
+	r.dismissAll()
+	r.flush()
+	r.startRaft()
+	if r.rejoin.Phase() == rejoin.Superseded {
+		r.set.Superseded(r.rejoin.Latest(r.id).Address)
+	} else {
+		r.logger.Warn("an operator has given this replica up; it will be replaced")
+	}
+}
+
+// regroup begins a new era without the voters that were given up, even if they were the majority.
+func (r *replica) regroup() {
+	r.endTerm()
+	r.flush()
+	if r.rejoin.MustRecover(r.applied.Group, r.changesAfter(r.applied.Index)) {
+		r.recover()
+		r.startRaft()
+		return
+	}
+	r.enterRaft(0)
+}
+
+// voters returns those that count: the group's, but for any that were given up.
+func (r *replica) voters() []*api.Member { return r.withoutGivenUp(r.applied.Group.Voters) }
+
+func (r *replica) withoutGivenUp(members []*api.Member) []*api.Member {
+	givenUp := func(m *api.Member) bool { return r.rejoin.IsGivenUp(m.Replica) }
+	if r.rejoin.Hash() == 0 || !slices.ContainsFunc(members, givenUp) {
+		return members
+	}
+	return slices.DeleteFunc(slices.Clone(members), givenUp)
+}
+
+// checkMatch guards against a leader that remembers an acknowledgement which
+// this replica has forgotten. Raft would commit entries that are not there, and
+// the leader never lowers its count. Only a new term resets it, so force one.
+func (r *replica) checkMatch(heartbeat *wire.RaftMessage) {
+	if heartbeat.Index <= r.applied.Index {
+		return
+	}
+	term, err := r.log.Term(heartbeat.Index)
+	if err == nil && term == heartbeat.LogTerm {
+		return
+	}
+	heartbeat.Commit = 0
+	lost := err != nil || heartbeat.LogTerm != 0 // The leader may no longer know the entry's term.
+	if lost && heartbeat.Term >= r.raft.BasicStatus().GetTerm() {
+		r.logger.Warn("this disk lacks entries that it once acknowledged; catching up")
+		r.enterTerm(heartbeat.Term + 1)
+	}
+}
+
+// confState shows Raft a group, without the replicas that were given up.
+func (r *replica) confState(g *wire.Group) *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, m := range r.withoutGivenUp(g.GetVoters()) {
+		state.Voters = append(state.Voters, m.Replica)
+	}
+	if len(state.Voters) == 0 {
+		return state // Raft takes no group of learners alone.
+	}
+	for _, m := range r.withoutGivenUp(g.GetLearners()) {
+		state.Learners = append(state.Learners, m.Replica)
+	}
+	return state
+}

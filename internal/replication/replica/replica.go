@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Invariant: log.FirstIndex()-1 <= the applied index on disk <= applied.Index <= the last synced index.
+type replica struct {
+	set    *Set
+	shard  uint32
+	id     uint64
+	logger *slog.Logger
+	meta   *wire.ReplicaMeta
+	log    *raftlog.Log
+	raft   *raft.RawNode
+
+	space   kv.Space
+	machine shard.Machine
+	applied *wire.Applied
+	unsaved bool
+
+	// syncing holds, for each batch on its way to disk, what may be sent or
+	// stepped once it is there.
+	syncing [][]*raftpb.Message
+	dirty   bool
+	closed  bool
+
+	term *term // nil unless it leads
+	rejoining
+	election
+	requests
+	incoming *incoming
+	hashing  *hashing
+	mendAt   time.Duration
+}
+
+func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
+	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
+	r.load()
+	r.align()
+	r.resume()
+	r.startRaft()
+	return r
+}
+
+// load opens the space that the meta names, and the machine in it.
+func (r *replica) load() {
+	r.space = r.set.Engine.Space(r.meta.Space)
+	r.applied = &wire.Applied{Group: &wire.Group{}}
+	if stored := r.space.Get(appliedKey); stored != nil {
+		wire.MustDecode(r.applied, stored)
+	} else if r.meta.Founders != nil {
+		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders}
+		r.unsaved = true
+	}
+	r.machine = r.set.Open(r.shard, r.meta.Kind, r.space, r.applied.State)
+	r.applied.State = nil
+	r.save()
+}
+
+func (r *replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.id,
+		Storage:                   storage{r},
+		Applied:                   r.applied.Index,
+		HeartbeatTick:             1,
+		ElectionTick:              10, // Only leaders tick, so this only times out hand-overs.
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             64 << 10,
+		MaxCommittedSizePerReady:  1 << 20,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          512 << 10, // A node that returns is sent this for each of its shards at once.
+		Logger:                    raftLogger{r},
+	})
+	if err != nil {
+		r.set.Fatal(err)
+	}
+	r.raft = node
+	r.showTerm()
+	r.leaderLost(startDelay)
+	r.touch()
+}
+
+func (r *replica) close() {
+	r.closed = true
+	r.showTerm()
+	r.endTerm()
+	r.dismissAll()
+	r.abandonIncoming()
+	r.endHashing()
+	r.space.Close()
+}
+
+// touch has the replica flushed at the end of the turn.
+func (r *replica) touch() {
+	if !r.dirty {
+		r.dirty = true
+		r.set.dirty = append(r.set.dirty, r)
+	}
+}
+
+// step passes a message to Raft, which refuses only those from strangers.
+func (r *replica) step(m *raftpb.Message) {
+	_ = r.raft.Step(m)
+	r.touch()
+	if r.term != nil && m.GetTerm() > r.term.number && r.raft.BasicStatus().RaftState != raft.StateLeader {
+		r.endTerm()
+	}
+}
+
+func (r *replica) receive(from uint32, e *wire.Envelope) {
+	switch body := e.Body.(type) {
+	case *wire.Envelope_Mend:
+		r.receiveMend(from, body.Mend)
+	case *wire.Envelope_Raft:
+		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) {
+			r.receiveRaft(from, body.Raft)
+		}
+	case *wire.Envelope_Confirm:
+		if body.Confirm.To == r.id {
+			r.confirmed(from, body.Confirm)
+		}
+	case *wire.Envelope_SnapshotChunk:
+		if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
+			r.receiveChunk(from, body.SnapshotChunk)
+		}
+	case *wire.Envelope_Checksum:
+		r.receiveChecksum(from, body.Checksum)
+	case *wire.Envelope_SnapshotAck:
+		if r.term != nil {
+			r.term.chunkAcked(body.SnapshotAck)
+		}
+	case *wire.Envelope_RejoinQuery:
+		r.answerRejoin(from, body.RejoinQuery)
+	case *wire.Envelope_RejoinAnswer:
+		if body.RejoinAnswer.To == r.id {
+			r.rejoinAnswered(body.RejoinAnswer)
+		}
+	case *wire.Envelope_CrashVector:
+		if body.CrashVector.To == r.id {
+			r.receiveVector(from, body.CrashVector, e.VectorHash)
+		}
+	}
+}
+
+func (r *replica) tick() {
+	now := r.set.Lane.Now()
+	r.expireRequests(now)
+	r.tickIncoming(now)
+	r.tickHashing(now)
+	r.tickMend(now)
+	r.tickRejoin(now)
+	if r.term != nil {
+		r.term.tick(now)
+	} else {
+		r.tickFollower(now)
+		r.log.Release(r.applied.Index)
+	}
+}
+
+func (r *replica) flush() {
+	if r.term != nil {
+		r.term.flush()
+	}
+	if !r.raft.HasReady() {
+		return
+	}
+	ready := r.raft.Ready()
+	if ready.SoftState != nil {
+		r.roleChanged(ready.SoftState)
+	}
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			r.store(m, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			r.apply(m)
+		case raftpb.MsgSnap:
+			if r.term != nil {
+				r.term.sendSnapshot(m.GetTo())
+			}
+		default:
+			r.sendRaft(m)
+		}
+	}
+	r.probing = false
+}
+
+func (r *replica) after(d time.Duration, f func()) {
+	r.set.Lane.After(d, func() {
+		if !r.closed {
+			f()
+		}
+	})
+}
+
+// member returns a replica of this shard, by the log's group or else by the catalog.
+func (r *replica) member(id uint64) *api.Member {
+	if m := memberOf(r.applied.Group.Voters, id); m != nil {
+		return m
+	}
+	if m := memberOf(r.applied.Group.Learners, id); m != nil {
+		return m
+	}
+	return memberOf(r.set.View().Shard(r.shard).GetMembers(), id)
+}
+
+func (r *replica) send(node uint32, e *wire.Envelope) {
+	e.ToShard, e.FromShard, e.VectorHash = r.shard, r.shard, r.rejoin.Hash()
+	r.set.Send(node, e)
+}
+
+func (r *replica) lastEntry() rejoin.Position {
+	index := r.log.LastIndex()
+	term, _ := r.log.Term(index) // The last entry's term is always kept.
+	return rejoin.Position{Term: term, Index: index}
+}

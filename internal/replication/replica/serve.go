@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// maxOpen bounds a replica's unanswered requests, and with them every list
+	// of waiters in its Leader. Clients share these places by the rule of package quota.
+	maxOpen = 8192
+	// A replica that knows no leader holds a request for this long. Then the
+	// caller had better ask elsewhere: this replica may be the one cut off.
+	maxPark = 300 * time.Millisecond
+)
+
+// requests are those that a replica has taken. Answered ones are swept out at each tick.
+type requests struct {
+	served   []*shard.Request // given to the Leader
+	followed []*shard.Request // given to the Machine's Follow, or being warmed
+	parked   []parked         // waiting for an election
+	places   map[uint64]int   // how many of them each account has
+}
+
+type parked struct {
+	*shard.Request
+	until time.Duration
+}
+
+// Serve takes a request for a shard.
+func (s *Set) Serve(id uint32, req *shard.Request) {
+	if r := s.byShard[id]; r != nil {
+		if r.dirty && r.raft.BasicStatus().GetCommit() > r.applied.Index {
+			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
+		}
+		if !r.warm(req) {
+			r.serve(req)
+		}
+		return
+	}
+	view := s.View()
+	if sh := view.Shard(id); sh != nil || view.Version < req.CatalogVersion {
+		req.Fail(notLeader(id, sh.GetPreferredLeader()))
+	} else {
+		req.Fail(api.Errorf(api.Error_SHARD_GONE, "shard %d no longer exists", id))
+	}
+}
+
+func (r *replica) serve(req *shard.Request) {
+	if !r.takePlace(req) {
+		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
+		return
+	}
+	switch {
+	case r.term != nil && r.term.leader != nil && req.GetCheckReplicas() != nil:
+		r.served = append(r.served, req)
+		r.term.checks.requests = append(r.term.checks.requests, req)
+	case r.term != nil && r.term.leader != nil:
+		if req.Attested {
+			req.Tenure = r.term.tenure()
+		}
+		r.served = append(r.served, req)
+		r.term.leader.Serve(req)
+	case !r.normal():
+		req.Fail(notLeader(r.shard, 0))
+	case r.machine.Follow(env{r, func() bool { return !r.closed }}, req):
+		r.followed = append(r.followed, req)
+	case r.leader != 0 && r.leader != r.id:
+		req.Fail(notLeader(r.shard, r.nodeOf(r.leader)))
+	default:
+		r.parked = append(r.parked, parked{req, min(req.Deadline, r.set.Lane.Now()+maxPark)})
+	}
+	r.expireSoon(req, r.set.Lane.Now())
+}
+
+func (r *replica) releaseParked() {
+	waiting := r.parked
+	r.parked = nil
+	for _, p := range waiting {
+		if !p.Answered() {
+			r.serve(p.Request)
+		}
+	}
+}
+
+// takePlace counts a request in, if there is room for it.
+func (r *replica) takePlace(req *shard.Request) bool {
+	if !r.hasPlaces(req.Account, 1) {
+		if !r.worthSweeping() {
+			return false
+		}
+		r.sweep()
+		if !r.hasPlaces(req.Account, maxOpen/8) {
+			return false
+		}
+	}
+	r.countPlace(req)
+	return true
+}
+
+// hasPlaces leaves the last places to the calls between shards, which have no account.
+func (r *requests) hasPlaces(account uint64, n int) bool {
+	free := maxOpen - r.open()
+	return account == 0 && n <= free || quota.Fits(r.places[account], n, free)
+}
+
+func (r *requests) countPlace(req *shard.Request) {
+	if req.Account == 0 {
+		return
+	}
+	if r.places == nil {
+		r.places = map[uint64]int{}
+	}
+	r.places[req.Account]++
+}
+
+// worthSweeping keeps a full shard from going through all its requests for each one that it refuses.
+func (r *replica) worthSweeping() bool {
+	return len(r.served) > 0 && r.served[0].Answered() || len(r.followed) > 0 && r.followed[0].Answered()
+}
+
+// sweep forgets the answered requests, and those whose callers have gone.
+func (r *replica) sweep() {
+	clear(r.places)
+	r.served = slices.DeleteFunc(r.served, r.ended)
+	r.followed = slices.DeleteFunc(r.followed, r.ended)
+	r.parked = slices.DeleteFunc(r.parked, func(p parked) bool { return r.ended(p.Request) })
+}
+
+// ended answers a request that has been cancelled, and counts the place of one that goes on.
+func (r *replica) ended(req *shard.Request) bool {
+	switch {
+	case req.Answered():
+	case req.Cancelled == nil || !req.Cancelled():
+		r.countPlace(req)
+	case req.GetWrite() != nil:
+		req.Fail(outcomeUnknown(r.shard))
+	default:
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
+	}
+	return req.Answered()
+}
+
+func (r *requests) open() int { return len(r.served) + len(r.followed) + len(r.parked) }
+
+func (r *replica) expireRequests(now time.Duration) {
+	r.sweep()
+	for _, p := range r.parked {
+		if now >= p.until {
+			p.Fail(notLeader(r.shard, 0))
+		}
+	}
+	for _, req := range r.served {
+		r.expireSoon(req, now)
+	}
+	for _, req := range r.followed {
+		r.expireSoon(req, now)
+	}
+}
+
+// expireSoon sets a timer for a deadline that falls before the next tick.
+// Nearly all requests are answered long before, and never cost one.
+func (r *replica) expireSoon(req *shard.Request, now time.Duration) {
+	if req.Deadline-now > shard.TickInterval || req.Answered() {
+		return
+	}
+	r.set.Lane.After(req.Deadline-now, func() {
+		switch {
+		case req.Answered():
+		case req.Proposed:
+			req.Fail(outcomeUnknown(r.shard))
+		case req.Late != nil:
+			req.Fail(req.Late())
+		default:
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d could not answer in time; try again", r.shard))
+		}
+	})
+}
+
+// dismissServed answers what a Leader leaves behind.
+func (r *replica) dismissServed() {
+	for _, req := range r.served {
+		switch {
+		case req.Answered():
+		case req.Proposed:
+			req.Fail(outcomeUnknown(r.shard))
+		default:
+			req.Fail(notLeader(r.shard, 0))
+		}
+	}
+	r.served = nil
+}
+
+func (r *replica) dismissAll() {
+	r.served = append(r.served, r.followed...)
+	for _, p := range r.parked {
+		r.served = append(r.served, p.Request)
+	}
+	r.dismissServed()
+}
+
+func notLeader(id, leader uint32) *api.Error {
+	err := api.Errorf(api.Error_NOT_LEADER, "this node does not lead shard %d", id)
+	err.Leader = leader
+	return err
+}
+
+func outcomeUnknown(id uint32) *api.Error {
+	return api.Errorf(api.Error_OUTCOME_UNKNOWN, "shard %d has not decided the write; retry it with the same request id", id)
+}
+
+// env is a shard.Env whose callbacks stop once it is no longer current.
+type env struct {
+	r       *replica
+	current func() bool
+}
+
+func (e env) Now() time.Duration   { return e.r.set.Lane.Now() }
+func (e env) Wall() time.Time      { return e.r.set.Lane.Wall() }
+func (e env) Rand() *rand.Rand     { return e.r.set.Lane.Rand() }
+func (e env) Log() *slog.Logger    { return e.r.logger }
+func (e env) View() *topology.View { return e.r.set.View() }
+
+func (e env) After(d time.Duration, f func()) {
+	e.r.set.Lane.After(d, func() {
+		if e.current() {
+			f()
+		}
+	})
+}
+
+func (e env) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	if req.GetFetch() != nil {
+		e.r.set.Counters.Fetches.Add(1)
+	}
+	e.r.set.Router.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
+		if e.current() {
+			done(reply)
+		}
+	})
+}
+
+func (e env) Tell(to shard.Address, req *wire.Request) {
+	e.r.set.Send(to.Node, &wire.Envelope{ToShard: to.Shard, FromShard: e.r.shard, Body: &wire.Envelope_Request{Request: req}})
+}

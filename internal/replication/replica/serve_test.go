@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// holder is a machine that takes every request and answers none.
+type holder struct{ shard.Machine }
+
+func (holder) Follow(shard.Env, *shard.Request) bool { return true }
+
+type stoppedClock struct{ sched.Clock }
+
+func (stoppedClock) Now() time.Duration { return 0 }
+
+func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
+	l := new(sched.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), machine: holder{}}
+	ask := func() (refusal *api.Error) {
+		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
+		return refusal
+	}
+	for i := range maxOpen {
+		if err := ask(); err != nil {
+			t.Fatalf("request %d fits, but got %v", i, err)
+		}
+	}
+	if err := ask(); err.GetCode() != api.Error_OVERLOADED || err.GetRetryAfterMs() == 0 {
+		t.Fatalf("got %v, want overloaded and a time to wait", err)
+	}
+	for _, req := range r.followed[:maxOpen/4] {
+		req.Reply(&wire.Reply{})
+	}
+	if err := ask(); err != nil {
+		t.Errorf("there is room again, but got %v", err)
+	}
+}
+
+func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) {
+	l := new(sched.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), machine: holder{}}
+	hungUp := false
+	fill := func(account uint64) (taken int) {
+		for ; ; taken++ {
+			req := shard.NewRequest(&wire.Request{Account: account}, shard.Address{}, time.Hour, func(*wire.Reply) {})
+			req.Cancelled = func() bool { return hungUp && account == 1 }
+			if r.serve(req); req.Answered() {
+				return taken
+			}
+		}
+	}
+	if first, second := fill(1), fill(2); first != maxOpen*3/4 || second != maxOpen*3/16 {
+		t.Fatalf("they took %d and %d places", first, second)
+	}
+	r.expireRequests(0)
+	if more := fill(1); more != 0 {
+		t.Errorf("after a tick the first took %d more", more)
+	}
+	hungUp = true
+	r.expireRequests(0)
+	if r.open() != maxOpen*3/16 {
+		t.Errorf("%d places are taken after the hang-up", r.open())
+	}
+}

@@ -1,0 +1,330 @@
+// Package replica runs one Raft replica of a shard, for any kind of shard.
+//
+// It promises its state machine that a command is applied only once a majority
+// has synced it, that a Leader starts only after every earlier term is applied,
+// and that a replica which may have forgotten something cannot undo either.
+//
+//	set.go         the replicas of one lane
+//	replica.go     opening, and driving Raft
+//	storage.go     the log as Raft sees it, and the messages that wait for its sync
+//	apply.go       applying entries, and saving what they led to
+//	message.go     Raft's messages on the wire
+//	election.go    when to campaign and to send heartbeats; idle shards are silent
+//	rejoin.go      carrying out the restart rule
+//	term.go        leading: proposals, and how the followers are doing
+//	confirm.go     making sure that a leader still leads, for reads
+//	serve.go       requests, their deadlines, and who answers them
+//	warm.go        keeping reads that go to the disk off the lane
+//	snapshot.go    streaming a shard's state to a replica that is far behind
+//	consistency.go finding a replica whose state differs from the others'
+//	checksum.go    hashing a span of the state for that
+//	recover.go     pairing the logs and the states that a start finds
+//	damage.go      what a replica does about entries or state that its disk has lost
+//	rebuild.go     giving up a state that cannot be trusted
+//	tail.go        keeping the entries that follow a snapshot, until that replica has them
+//	membership.go  moving replicas and leadership to where the catalog wants them
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Site is what the replicas of one lane share.
+type Site struct {
+	// Node sends an envelope to another node by encoding it at once.
+	router.Node
+	Self uint32
+	Run  uint64
+	// FirstRun says that no earlier run of this store can have held a replica.
+	FirstRun bool
+	// Incarnation stays the same from one run to the next only if the log is known not to have gone back.
+	Incarnation uint64
+	// Address is where the node listens.
+	Address  string
+	Lane     *sched.Lane
+	Router   *router.Router
+	Logs     *raftlog.Writer
+	Engine   kv.Engine
+	Open     shard.Opener
+	Log      *slog.Logger
+	Counters *Counters
+	Terms    *Terms
+	// LogsMissing says that damage may have taken every record of some replica's log.
+	LogsMissing bool
+	// Cold reports whether reads of the engine are apt to wait for the disk.
+	Cold func() bool
+	// ChunkBytes is the size of a snapshot's pieces.
+	ChunkBytes int
+	Checks     CheckOptions
+	// Applying, if set, sees each entry before it is applied.
+	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
+	// Superseded says that the process at an address has recovered from a copy of this node's disk.
+	Superseded func(address string)
+	// Fatal stops the node, and does not return.
+	Fatal func(error)
+}
+
+// Counters count what a node's replicas have done.
+type Counters struct {
+	Elections, Entries, Commands, Confirms, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
+	// Rebuilds counts the replicas that gave up their state.
+	Rebuilds atomic.Uint64
+	// Differences counts the consistency checks in which a leader found one.
+	CheckedBytes, Differences atomic.Uint64
+	// Damage counts the times that a replica found something missing from its disk.
+	Damage atomic.Uint64
+}
+
+// Set is the replicas of one lane. All their writes of one turn go to the log
+// as one batch.
+type Set struct {
+	Site
+	byShard  map[uint32]*replica
+	replicas []*replica // by shard
+
+	dirty      []*replica
+	confirming []*term
+	afterSync  []func()
+	transfers  int // snapshots being sent
+	warmer     warmer
+	checkTurn  checkTurn
+	stopping   bool
+	scratch    outgoing
+	lent       lent
+	summaries  summaries
+}
+
+// NewSet makes an empty set.
+func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
+
+// Prune removes the replicas that a view no longer lists. The view must be on
+// disk. Otherwise a restart could bring one back, empty, to answer a recovering
+// replica as if it had never held anything.
+func (s *Set) Prune(saved *topology.View) {
+	for _, r := range slices.Clone(s.replicas) {
+		// The saved view can be older than the one that created the replica.
+		if memberOf(saved.Shard(r.shard).GetMembers(), r.id) == nil && saved.Version > r.meta.BornVersion {
+			s.remove(r)
+		}
+	}
+}
+
+// Fill creates the replicas that the node's view lists, of the shards for which mine holds.
+func (s *Set) Fill(mine func(shard uint32) bool) {
+	view := s.View()
+	for _, sh := range view.Shards() {
+		for _, m := range sh.Members {
+			if m.Node == s.Self && mine(sh.Id) && s.byShard[sh.Id] == nil {
+				s.create(sh, m, view.Version)
+			}
+		}
+	}
+}
+
+func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
+	log := s.Logs.Create(m.Replica)
+	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
+	if memberOf(sh.Founders, m.Replica) != nil {
+		// Founders start after entry 1, so whoever joins later needs a snapshot
+		// and learns the group from it.
+		meta.Founders = &wire.Group{Voters: sh.Founders, Index: 1}
+		log.Reset(1, 1)
+		log.SetHardState(1, 0, 1)
+	}
+	// One that was made for an earlier run may have lived in it, and been forgotten.
+	switch {
+	case m.Run == s.Run || s.FirstRun:
+		meta.NormalIn = s.Incarnation
+	case s.LogsMissing:
+		meta.Damaged = true
+		s.mustHaveOthers(sh.Id)
+	}
+	log.SetMeta(wire.Encode(meta))
+	s.add(log, meta)
+}
+
+func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) {
+	r := open(s, log, meta)
+	s.byShard[r.shard] = r
+	at, _ := slices.BinarySearchFunc(s.replicas, r, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
+	s.replicas = slices.Insert(s.replicas, at, r)
+}
+
+func (s *Set) remove(r *replica) {
+	delete(s.byShard, r.shard)
+	s.replicas = slices.DeleteFunc(s.replicas, func(other *replica) bool { return other == r })
+	r.close()
+	r.log.Remove()
+	s.dropAfterSync(r.meta.Space)
+	r.dropFormerSpace()
+}
+
+// dropAfterSync deletes a space once the log durably no longer names it.
+func (s *Set) dropAfterSync(space uint64) {
+	s.AfterSync(func() { s.Lane.Offload(func() { s.Engine.Drop(space) }, func() {}) })
+}
+
+func (s *Set) newSpace() uint64 { return s.Lane.Rand().Uint64()>>1 | 1 }
+
+// Receive takes an envelope from another replica of the same shard.
+func (s *Set) Receive(from uint32, e *wire.Envelope) {
+	r := s.byShard[e.ToShard]
+	if q := e.GetRejoinQuery(); q != nil && (r == nil || r.id != q.To) {
+		s.answerForAbsent(from, e.ToShard, q)
+	} else if r != nil {
+		r.receive(from, e)
+	}
+}
+
+// PeerDown starts elections for the shards that a node led.
+func (s *Set) PeerDown(node uint32) {
+	for _, r := range s.replicas {
+		r.peerDown(node)
+	}
+}
+
+// GiveUp carries out an operator's word in the catalog's own replica, which cannot wait to hear it from the catalog.
+func (s *Set) GiveUp(lost *wire.Lost) {
+	if r := s.byShard[api.CatalogShard]; r != nil {
+		r.giveUp(lost.Includes)
+	}
+}
+
+// HeedGiveUps carries out the operator's words that the node's view has.
+func (s *Set) HeedGiveUps() {
+	for _, r := range s.replicas {
+		members := s.View().Shard(r.shard).GetMembers()
+		if slices.ContainsFunc(members, (*api.Member).GetGivenUp) {
+			r.giveUp(func(m *api.Member) bool { return memberOf(members, m.Replica).GetGivenUp() })
+		}
+	}
+}
+
+// Stop makes every replica hand its leadership over.
+func (s *Set) Stop() { s.stopping = true }
+
+// CanHandOver reports whether some replica leads, and has a voter that could take over.
+func (s *Set) CanHandOver() bool {
+	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		return r.term != nil && slices.ContainsFunc(r.applied.Group.Voters, func(v *api.Member) bool {
+			return v.Replica != r.id && !s.Peer(v.Node).Down && !s.Peer(v.Node).Stopping
+		})
+	})
+}
+
+// Asking reports whether some replica is recovering, and waits for no node that is down.
+func (s *Set) Asking() bool {
+	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		down := func(m *api.Member) bool { return s.Peer(m.Node).Down }
+		return r.rejoin.Phase() == rejoin.Recovering && !slices.ContainsFunc(r.rejoin.WaitingFor(r.facts()), down)
+	})
+}
+
+// Tick must be called every shard.TickInterval.
+func (s *Set) Tick() {
+	for _, r := range s.replicas {
+		r.tick()
+		s.Lane.Yield()
+	}
+	s.tickSummaries()
+}
+
+// Reports returns the replicas' reports, and how many replicas there are.
+func (s *Set) Reports() (reports []*wire.Report, replicas int) {
+	for _, r := range s.replicas {
+		if report := r.report(); report != nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports, len(s.replicas)
+}
+
+// AfterSync calls f once all that this lane has written to the log is durable.
+func (s *Set) AfterSync(f func()) { s.afterSync = append(s.afterSync, f) }
+
+// StartConfirms starts one round for each shard that has new reads.
+func (s *Set) StartConfirms() {
+	for i := 0; i < len(s.confirming); i++ { // A round of one voter ends at once, and may add to it.
+		if t := s.confirming[i]; t.current() {
+			t.startConfirm()
+		}
+	}
+	clear(s.confirming)
+	s.confirming = s.confirming[:0]
+}
+
+// Flush ends a turn: it carries out what the turn's events made Raft decide.
+func (s *Set) Flush() {
+	for i := 0; i < len(s.dirty); i++ { // Flushing may add to it.
+		r := s.dirty[i]
+		r.dirty = false
+		if !r.closed {
+			r.flush()
+		}
+		s.StartConfirms()
+		s.Lane.Yield()
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+
+	if waiting := s.afterSync; len(waiting) > 0 || s.Logs.Pending() {
+		s.afterSync = nil
+		s.Logs.Submit(func() {
+			s.Lane.Post(func() {
+				for _, f := range waiting {
+					f()
+				}
+			})
+		})
+	}
+}
+
+// Save commits every replica's state to the engine, and returns a function to
+// be called once the engine has flushed. That frees the log up to a segment.
+func (s *Set) Save() (evacuate func(segment uint64)) {
+	saved := map[*replica]uint64{}
+	for _, r := range s.replicas {
+		r.save()
+		saved[r] = r.applied.Index
+		s.Lane.Yield()
+	}
+	return func(segment uint64) {
+		for _, r := range s.replicas {
+			r.log.Evacuate(segment, saved[r])
+			s.Lane.Yield()
+		}
+	}
+}
+
+// Close releases the replicas' spaces, once the lane has stopped. The caller may then sync their last summaries.
+func (s *Set) Close() {
+	for _, r := range s.replicas {
+		r.log.Summarize()
+		r.close()
+	}
+	s.Logs.Submit(nil)
+}
+
+func memberOf(members []*api.Member, id uint64) *api.Member {
+	for _, m := range members {
+		if m.Replica == id {
+			return m
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+)
+
+// store writes to the log, and holds back the messages that depend on it.
+func (r *replica) store(m *raftpb.Message, mustSync bool) {
+	if m.Snapshot != nil {
+		r.install(m.Snapshot)
+	}
+	if m.Term != nil {
+		before, _, _ := r.log.HardState()
+		if r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit()); m.GetTerm() != before {
+			r.showTerm()
+		}
+	}
+	if len(m.Entries) > 0 {
+		r.log.Append(m.Entries)
+	}
+	if r.rejoin.Phase() == rejoin.CatchingUp {
+		r.advanceRejoin()
+	}
+	if mustSync || m.Snapshot != nil {
+		r.awaitSync()
+	}
+	if last := len(r.syncing) - 1; last >= 0 {
+		r.syncing[last] = append(r.syncing[last], m.Responses...)
+	} else {
+		r.deliver(m.Responses)
+	}
+}
+
+func (r *replica) awaitSync() {
+	r.syncing = append(r.syncing, nil)
+	r.set.AfterSync(func() {
+		messages := r.syncing[0]
+		r.syncing = slices.Delete(r.syncing, 0, 1)
+		if !r.closed {
+			r.deliver(messages)
+		}
+	})
+}
+
+func (r *replica) deliver(messages []*raftpb.Message) {
+	for _, m := range messages {
+		if m.GetTo() == r.id {
+			r.step(m)
+			if r.term != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == r.term.number {
+				r.term.syncedThrough(m.GetIndex())
+			}
+		} else {
+			r.sendRaft(m)
+		}
+	}
+}
+
+// storage shows a replica's log, with its tails, and its state to Raft.
+type storage struct{ *replica }
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	// The stored commit index is only a hint: it is not synced by itself.
+	term, vote, commit := s.log.HardState()
+	commit = max(min(commit, s.log.LastIndex()), s.applied.Index)
+	return &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}, s.confState(s.applied.Group), nil
+}
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if tl := s.longestTail(); tl != nil && lo > tl.base && lo < s.log.FirstIndex() {
+		return tl.entries(lo, min(hi, s.log.FirstIndex()), maxSize), nil
+	}
+	entries, err := s.log.Entries(lo, hi, maxSize)
+	if errors.Is(err, raftlog.ErrCorrupt) && lo <= s.applied.Index && s.term != nil {
+		// Only a follower wants an entry that is applied, and a snapshot will do for it.
+		s.noteDamage("an entry cannot be read back; its follower gets a snapshot", "error", err)
+		return nil, raft.ErrCompacted
+	}
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		s.set.Fatal(err)
+	}
+	return entries, err
+}
+
+func (s storage) Term(i uint64) (uint64, error) {
+	if tl := s.longestTail(); tl != nil && i >= tl.base && i+1 < s.log.FirstIndex() {
+		return tl.term(i), nil
+	}
+	return s.log.Term(i)
+}
+
+func (s storage) FirstIndex() (uint64, error) {
+	if tl := s.longestTail(); tl != nil {
+		return tl.base + 1, nil
+	}
+	return s.log.FirstIndex(), nil
+}
+
+func (s storage) LastIndex() (uint64, error) { return s.log.LastIndex(), nil }
+
+// Snapshot only tells Raft that one can be had. sendSnapshot makes it.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	if s.set.transfers >= maxTransfers {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return s.describe(s.applied), nil
+}

@@ -1,0 +1,116 @@
+package base
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A change is stored as its effects: the entries before and after, each with its
+// destination. That is all of the two records that any index needs. The changes
+// between two saves make one run, under one key:
+//
+//	the bytes ever logged before it (8) | wire.Run
+
+const runHeaderBytes = 8
+
+// A fetch reads about so many bytes of runs, and more only to gain on the writers.
+const (
+	usualBytesRead = 128 << 10
+	maxBytesRead   = 1 << 20
+)
+
+// skippedLSNs is more than a shard can have lost.
+const skippedLSNs = 1 << 32
+
+// skipped reports whether an LSN can only be that of a change which was lost when a replica was given up.
+func (m *machine) skipped(lsn uint64) bool {
+	return slices.ContainsFunc(m.state.Skips, func(last uint64) bool { return last < lsn && lsn < last+skippedLSNs })
+}
+
+func changeKey(dst []byte, lsn uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, changePrefix), lsn)
+}
+
+func (m *machine) appendChange(c *wire.Commit) {
+	if len(c.Effects) == 0 {
+		return
+	}
+	for _, e := range c.Effects {
+		e.Version, e.Attempt = m.state.Lsn, c.Attempt
+		m.lastEffect[e.Shard] = m.state.Lsn
+	}
+	if len(m.run) == 0 {
+		m.run = binary.BigEndian.AppendUint64(m.run, m.state.LogEnd)
+	}
+	before := len(m.run)
+	m.change.Effects = c.Effects
+	m.run, m.runEnd = wire.Append(m.run, &m.change), m.state.Lsn
+	m.state.LogEnd += uint64(len(m.run) - before)
+}
+
+// storeRun puts the open run into the batch that is about to be saved.
+func (m *machine) storeRun() {
+	if len(m.run) > 0 {
+		m.space.Set(changeKey(nil, m.runEnd), m.run)
+		m.run = m.run[:0]
+	}
+}
+
+// feed returns what the changes after an LSN do to one of a build's shards, as far as about so many bytes of runs go.
+func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed {
+	feed := &wire.Feed{After: after, Through: m.state.Lsn, Floor: m.state.Floor}
+	if m.skipped(after) {
+		// The index shard has changes that the table has not, and must be rebuilt.
+		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
+	}
+	from := max(after, b.scan.Start)
+	if from >= max(m.lastEffect[to], m.openedAt) {
+		return feed
+	}
+	if from < m.state.Trimmed {
+		return &wire.Feed{After: after, Through: m.state.Trimmed, Trimmed: true}
+	} else if failpoint.SkipAt("change-log", to) {
+		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
+	}
+	read := 0
+	collect := func(stored []byte) {
+		var run wire.Run
+		wire.MustReread(&run, stored[runHeaderBytes:])
+		for _, e := range run.Effects {
+			if e.Shard == to && e.Version > from {
+				feed.Effects = append(feed.Effects, e.CloneVT())
+			}
+		}
+		read += len(stored)
+	}
+	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
+		if collect(value); read > limit {
+			feed.Through, feed.Floor, feed.More = binary.BigEndian.Uint64(key[1:]), nil, true
+		}
+		return !feed.More
+	})
+	if !feed.More && len(m.run) > 0 {
+		collect(m.run)
+	}
+	return feed
+}
+
+func (m *machine) trim(through uint64) {
+	s := m.state
+	if through <= s.Trimmed || through > s.Lsn {
+		return
+	}
+	m.storeRun()
+	// Ranges that only touch are far cheaper for the engine than ones that overlap.
+	m.space.DeleteRange(changeKey(nil, s.Trimmed+1), changeKey(nil, through+1))
+	s.Trimmed, s.LogStart = through, s.LogEnd
+	m.space.Scan(changeKey(nil, through+1), []byte{changePrefix + 1}, false, func(_, value []byte) bool {
+		s.LogStart = binary.BigEndian.Uint64(value)
+		return false
+	})
+}
+
+func (m *machine) logBytes() uint64 { return m.state.LogEnd - m.state.LogStart }

@@ -1,0 +1,100 @@
+package base
+
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// addEffects adds what a write does to one index, and notes the intents that this needs.
+func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
+	c := w.commit
+	// No write makes a record unindexable, so a scan meets every one that stays so. One from
+	// before the build has no entry. It may be mended or deleted, and an index that
+	// promises nothing yet is no reason to refuse its other writes.
+	before, had, oldErr := b.entry(old.Record, w.key)
+	after, has, err := b.entry(c.Record, w.key)
+	if err != nil && (oldErr == nil || b.State == api.Index_READY) {
+		return shard.AsError(err)
+	}
+
+	var width uint32
+	if had {
+		width = b.widthOf(old, valueOf(before))
+		if !has || !bytes.Equal(before.Key, after.Key) {
+			leave := b.effect(wire.Effect_DELETE, before, width)
+			if c.Effects = append(c.Effects, leave); b.marked() {
+				w.leaves = append(w.leaves, leaving{leave, l.feedOf(b, leave.Shard)})
+			}
+		}
+	}
+	if !has {
+		return nil
+	}
+
+	// An entry stays in its bucket for as long as its value does.
+	value := valueOf(after)
+	if !had || !bytes.Equal(valueOf(before), value) {
+		width = max(b.frozenWidth(value), l.widths[b.Build][string(value)])
+	}
+	if width != b.frozenWidth(value) {
+		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width})
+	}
+	arrives := !had || !bytes.Equal(before.Key, after.Key)
+	if arrives || !bytes.Equal(before.Fields, after.Fields) {
+		put := b.effect(wire.Effect_PUT, after, width)
+		c.Effects = append(c.Effects, put)
+		if arrives && b.Definition.Unique {
+			w.claims = append(w.claims, put)
+		}
+	}
+	return nil
+}
+
+func (b *build) entry(doc, key []byte) (schema.Entry, bool, error) {
+	if len(doc) == 0 {
+		return schema.Entry{}, false, nil
+	}
+	return b.schema.Entry(doc, key)
+}
+
+func valueOf(e schema.Entry) []byte { return e.Key[:e.SortAt] }
+
+func (b *build) frozenWidth(value []byte) uint32 { return max(b.frozen[string(value)], 1) }
+
+// widthOf returns the spread that a record's entry was written under.
+func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
+	for _, w := range stored.Widths {
+		if w.Build == b.Build {
+			return w.Width
+		}
+	}
+	return b.frozenWidth(value)
+}
+
+// placed returns the effect that puts a stored record's entry where it belongs, or nil if it has none.
+// The error says why the record is unindexable.
+func (b *build) placed(key []byte, stored *wire.Stored) (*wire.Effect, *api.Error) {
+	entry, ok, err := b.entry(stored.Record, key)
+	switch {
+	case err != nil:
+		return nil, shard.AsError(err)
+	case !ok:
+		return nil, nil
+	}
+	return b.effect(wire.Effect_PUT, entry, b.widthOf(stored, valueOf(entry))), nil
+}
+
+// effect routes an entry to its bucket.
+func (b *build) effect(op wire.Effect_Op, e schema.Entry, width uint32) *wire.Effect {
+	// The hash's high bits chose the base shard, so its low bits choose the bucket.
+	bucket := int(schema.Hash(e.Key[e.RecordAt:]) % uint64(width))
+	effect := &wire.Effect{Op: op, Shard: schema.BucketShard(b.Ranges, valueOf(e), bucket), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
+	if op == wire.Effect_PUT {
+		effect.Fields = e.Fields
+	}
+	return effect
+}

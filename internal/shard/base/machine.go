@@ -1,0 +1,264 @@
+// Package base is a base shard: records by key, the results of their writes,
+// and the change log that indexes are kept from.
+//
+// It promises that each key is linearizable and each request id takes effect
+// once (P1), and that its log alone decides every attempt, which is what the
+// intents at the index shards rest on.
+//
+// The leader works out everything that a write does, and the replicas apply that
+// without reading. This is sound because a key's latch is held until its commit
+// is applied, a commit counts only in the term that made it, and a leader starts
+// only after all earlier terms: so nothing can come between the read and the apply.
+//
+//	machine.go, changelog.go, results.go   the replicated state
+//	checksum.go  the form in which replicas compare it
+//	tombstones.go, spans.go   what keeps a late try from taking effect twice
+//	leader.go    reads, and upkeep
+//	records.go   the records that the leader last used, in memory
+//	write.go     a write, from latch to commit
+//	effects.go   what a write does to each index
+//	feed.go      shipping changes to index shards
+//	lease.go     leave marks, and the leases that rest on them
+//	pressure.go  slowing writes for an index shard that is behind
+//	trim.go      dropping the changes that every index has
+//	backfill.go  scanning the records for a new index
+//	sample.go    finding the values that a new index should spread
+//	verify.go    what an index should hold, and repairing it
+package base
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The first byte of each key in the space.
+const (
+	changePrefix = 'c' // + the last LSN of a run → its changes
+	tablePrefix  = 'd' // → api.Table
+	resultPrefix = 'i' // + epoch + request → wire.Result
+	recordPrefix = 'r' // + key → wire.Stored
+
+	timestampedPrefix = 't' // + a request with a timestamped id → its tombstone, a wire.Result
+	tombstonePrefix   = 'u' // + any other request → the same
+)
+
+// Options may be left zero.
+type Options struct {
+	// MaxLogBytes bounds the change log. An index shard that is further behind is rebuilt.
+	MaxLogBytes int64
+	// ChunkRows is how many records a backfill sends at a time, at most.
+	ChunkRows int
+	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
+	CacheBytes cache.Size
+	// Retention is how long a result is kept at least.
+	Retention time.Duration
+	// MaxTombstones is how many tombstones of timestamped ids are made between two drops.
+	MaxTombstones uint64
+}
+
+type machine struct {
+	id      uint32
+	options Options
+	space   kv.Space
+	state   *wire.BaseState
+	table   *api.Table // nil until defined
+	builds  []*build
+
+	// No change after this LSN has an effect on the index shard. For a shard
+	// that is absent it is openedAt. Not replicated: it only saves reads.
+	lastEffect map[uint32]uint64
+	openedAt   uint64
+
+	// The changes that are not yet in the space, and the last one's LSN.
+	run    []byte
+	runEnd uint64
+
+	// Scratch, so that applying a command allocates little.
+	key, value []byte
+	decoded    wire.BaseCommand
+	committed  wire.Commit
+	stored     wire.Stored
+	outcome    wire.Result
+	change     wire.Run
+}
+
+// build is an index that this shard keeps.
+type build struct {
+	*api.Index
+	schema *schema.Index
+	frozen map[string]uint32
+	scan   *wire.Scan
+}
+
+// Open makes a base shard's machine.
+func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
+	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
+	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
+	options.Retention = cmp.Or(options.Retention, defaultRetention)
+	options.MaxTombstones = cmp.Or(options.MaxTombstones, defaultMaxTombstones)
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastEffect: map[uint32]uint64{}}
+	wire.MustDecode(m.state, state)
+	m.openedAt = m.state.Lsn
+	if stored := space.Get([]byte{tablePrefix}); stored != nil {
+		table := &api.Table{}
+		wire.MustDecode(table, stored)
+		m.adopt(table)
+	}
+	return m
+}
+
+func (m *machine) State() []byte {
+	m.storeRun()
+	return wire.Encode(m.state)
+}
+
+// Begin raises the floor past every attempt of an earlier leader.
+// In a new era it also skips the LSNs that lost entries may have used.
+func (m *machine) Begin(term uint64) {
+	if shard.Era(term) > shard.Era(m.state.Floor.GetTerm()) {
+		m.state.Skips = append(m.state.Skips, m.state.Lsn)
+		m.state.Lsn += skippedLSNs
+	}
+	m.state.Floor = &wire.Attempt{Term: term}
+}
+
+// Apply returns a commit that took effect, which is valid until the next call.
+func (m *machine) Apply(data []byte) any {
+	c := &m.decoded
+	m.committed = wire.Commit{}
+	*c = wire.BaseCommand{Commit: &m.committed}
+	wire.MustDecode(c, data)
+	switch {
+	case c.Commit.Attempt != nil:
+		if m.commit(c.Commit) {
+			return c.Commit
+		}
+	case c.Define != nil:
+		m.define(c.Define.CloneVT())
+	case c.Scanned != nil:
+		if b := m.build(c.Scanned.Build); b != nil {
+			scanned := c.Scanned.CloneVT()
+			b.scan.Cursor, b.scan.Rows, b.scan.Done = scanned.Cursor, scanned.Rows, scanned.Done
+			b.scan.Unindexable = scanned.Unindexable
+		}
+	case c.Trim != 0:
+		m.trim(c.Trim)
+	case c.Age:
+		m.ageResults()
+	case c.Tombstone != nil:
+		m.keepTombstone(c.Tombstone.Request, c.Tombstone.Result)
+	case c.DropTombstones:
+		m.dropTombstones()
+	default:
+		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
+	}
+	return nil
+}
+
+// commit reports whether the attempt took effect. If not, it never will.
+func (m *machine) commit(c *wire.Commit) bool {
+	floor := m.state.Floor
+	if c.Attempt.Term != floor.Term || c.Attempt.Before(floor) {
+		return false
+	}
+	m.state.Floor = &wire.Attempt{Term: floor.Term, Sequence: max(floor.Sequence, c.Floor)}
+	if c.TableVersion != m.table.Version {
+		return false
+	}
+
+	m.state.Lsn++
+	switch c.Op {
+	case wire.Commit_CREATE:
+		m.state.Rows++
+		if bytes.Compare(c.Key, m.state.LastKey) > 0 {
+			m.state.LastKey = bytes.Clone(c.Key)
+		}
+		fallthrough
+	case wire.Commit_REPLACE:
+		m.set(m.recordKey(c.Key), m.storedBy(c))
+	case wire.Commit_DELETE:
+		m.state.Rows--
+		m.space.Delete(m.recordKey(c.Key))
+	}
+	m.appendChange(c)
+	if len(c.Request) > 0 {
+		m.keepResult(c)
+	}
+	return true
+}
+
+// storedBy returns the record of the commit that was just applied. It is valid until the next call.
+func (m *machine) storedBy(c *wire.Commit) *wire.Stored {
+	m.stored = wire.Stored{Version: m.state.Lsn, Record: c.Record, Widths: c.Widths}
+	return &m.stored
+}
+
+func (m *machine) define(table *api.Table) {
+	if table.Version <= m.table.GetVersion() {
+		return
+	}
+	m.set([]byte{tablePrefix}, table)
+	m.adopt(table)
+}
+
+// adopt starts each new build's stream at the present LSN, and forgets the builds that are gone.
+func (m *machine) adopt(table *api.Table) {
+	old := m.state.Scans
+	m.table, m.builds, m.state.Scans = table, nil, nil
+	for _, x := range table.Indexes {
+		if !kept(x) {
+			continue
+		}
+		b := &build{Index: x, schema: schema.NewIndex(table, x.Definition), frozen: map[string]uint32{}, scan: &wire.Scan{Build: x.Build, Start: m.state.Lsn}}
+		if at := slices.IndexFunc(old, func(s *wire.Scan) bool { return s.Build == x.Build }); at >= 0 {
+			b.scan = old[at]
+		}
+		for _, s := range x.Frozen {
+			b.frozen[string(s.Value)] = s.Width
+		}
+		m.builds, m.state.Scans = append(m.builds, b), append(m.state.Scans, b.scan)
+	}
+}
+
+func kept(x *api.Index) bool {
+	return x != nil && (x.State == api.Index_BUILDING || x.State == api.Index_READY || x.State == api.Index_RETIRING)
+}
+
+func (m *machine) build(id uint32) *build {
+	for _, b := range m.builds {
+		if b.Build == id {
+			return b
+		}
+	}
+	return nil
+}
+
+// scanRecords visits the records from a key on. What it lends is valid only during the visit.
+func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.Stored) bool) {
+	var stored wire.Stored
+	m.space.Scan(append([]byte{recordPrefix}, from...), []byte{recordPrefix + 1}, false, func(key, value []byte) bool {
+		stored.Widths = nil
+		wire.MustReread(&stored, value)
+		return visit(key[1:], &stored)
+	})
+}
+
+func (m *machine) recordKey(key []byte) []byte {
+	m.key = append(append(m.key[:0], recordPrefix), key...)
+	return m.key
+}
+
+func (m *machine) set(key []byte, value wire.Message) {
+	m.value = wire.Append(m.value[:0], value)
+	m.space.Set(key, m.value)
+}

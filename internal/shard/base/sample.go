@@ -1,0 +1,47 @@
+package base
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	sampleRows   = 512
+	sampleValues = 16
+)
+
+// sample counts the values of the shard's first and last records. Keys often
+// rise with time, so these are its oldest and its newest. Any answer is safe,
+// so an unindexable record is left to the scan.
+func (l *leader) sample(req *shard.Request, s *wire.Sample) {
+	x, counts := schema.NewIndex(l.table, s.Definition), map[string]uint32{}
+	reply := &wire.SampleReply{Rows: l.state.Rows}
+	for _, reverse := range []bool{false, true} {
+		left := min(sampleRows, l.state.Rows) / 2
+		l.space.Scan([]byte{recordPrefix}, []byte{recordPrefix + 1}, reverse, func(key, value []byte) bool {
+			if left == 0 {
+				return false
+			}
+			var stored wire.Stored
+			wire.MustReread(&stored, value)
+			if entry, ok, _ := x.Entry(stored.Record, key[1:]); ok {
+				counts[string(valueOf(entry))]++
+				reply.Entries++
+			}
+			reply.Sampled++
+			left--
+			return true
+		})
+	}
+	values := slices.Sorted(maps.Keys(counts))
+	slices.SortStableFunc(values, func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
+	for _, v := range values[:min(len(values), sampleValues)] {
+		reply.Values, reply.Counts = append(reply.Values, []byte(v)), append(reply.Counts, counts[v])
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Sample{Sample: reply}})
+}

@@ -1,0 +1,78 @@
+package base
+
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// expectRows is how many records one answer covers. They are read without a break, at one LSN.
+const expectRows = 512
+
+// expect says which entries some records should have.
+func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
+	b, err := l.readyBuild(ask.Build)
+	if err != nil {
+		req.Fail(err)
+		return
+	}
+	reply, size := &wire.ExpectReply{Lsn: l.state.Lsn}, 0
+	add := func(key []byte, stored *wire.Stored) {
+		e, unindexable := b.placed(key, stored)
+		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
+		if e != nil {
+			expected.Entry = &wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: schema.Hash(e.Fields)}
+		}
+		reply.Records, size = append(reply.Records, expected), size+len(stored.Record)
+	}
+	for _, key := range ask.Keys {
+		add(key, l.read(key))
+	}
+	if len(ask.Keys) == 0 {
+		l.scanRecords(ask.From, func(key []byte, stored *wire.Stored) bool {
+			if len(reply.Records) == expectRows || size > maxReplyBytes {
+				reply.Next = bytes.Clone(key)
+				return false
+			}
+			add(key, stored)
+			return true
+		})
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Expect{Expect: reply}})
+}
+
+// repair goes the way of any write, so its change takes its place among the
+// record's others, and cannot undo a newer one.
+func (l *leader) repair(req *shard.Request, repair *wire.Repair) {
+	l.latch(&write{req: req, WriteRequest: &api.WriteRequest{}, key: repair.Entry.Key[repair.Entry.RecordAt:], repair: repair})
+}
+
+// addRepair goes by the record as it is now, not as the verifier saw it.
+func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
+	b, err := l.readyBuild(w.repair.Build)
+	if err != nil {
+		return err
+	}
+	entry := w.repair.Entry
+	effect, _ := b.placed(w.key, now) // An unindexable record keeps no entry.
+	if effect.GetShard() != entry.Shard || !bytes.Equal(effect.Key, entry.Key) {
+		effect = &wire.Effect{Op: wire.Effect_DELETE, Shard: entry.Shard, Key: entry.Key, RecordAt: entry.RecordAt}
+	} else if b.Definition.Unique {
+		// While the entry was missing, another record may have taken the value.
+		w.claims = append(w.claims, effect)
+	}
+	w.commit.Effects = append(w.commit.Effects, effect)
+	return nil
+}
+
+// readyBuild needs only this shard's scan to be done. The index shards know if the others are.
+// A leader may have fallen between delivering the scan's end and logging it, and a ready build is not scanned again.
+func (l *leader) readyBuild(id uint32) (*build, *api.Error) {
+	if b := l.build(id); b != nil && (b.scan.Done || b.State == api.Index_READY) {
+		return b, nil
+	}
+	return nil, api.Errorf(api.Error_INDEX_NOT_READY, "the index is being built, or has been dropped")
+}

@@ -1,0 +1,288 @@
+package base
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// A claim is given up after this long, since it holds back the floor.
+const claimTimeout = 3 * time.Second
+
+// write is one request on its way through the leader:
+//
+//	latch → earlier result? → read and evaluate → intents → commit or abort → unlatch
+//
+// The latch is held until the attempt is applied, whatever becomes of the caller.
+type write struct {
+	req *shard.Request
+	*api.WriteRequest
+	key []byte
+	// A repair has an empty WriteRequest, and leaves its record as it is.
+	repair *wire.Repair
+
+	commit *wire.Commit
+	// The effects that need a claim, in the order of their builds. Since every
+	// write claims in that order, no two can wait for each other.
+	claims []*wire.Effect
+	// The effects for which an intent may have been placed.
+	intended []*wire.Effect
+	// The effects that need a leave mark, and how each was dealt with.
+	leaves []leaving
+	covers []cover
+}
+
+type leaving struct {
+	effect *wire.Effect
+	feed   *feed
+}
+
+func (w *write) intend(e *wire.Effect) {
+	if !slices.Contains(w.intended, e) {
+		w.intended = append(w.intended, e)
+	}
+}
+
+func (l *leader) write(req *shard.Request, op *api.WriteRequest) {
+	key, err := schema.WriteKey(l.table, op)
+	if err := l.owns(key, err); err != nil {
+		req.Fail(err)
+		return
+	}
+	l.latch(&write{req: req, WriteRequest: op, key: key})
+}
+
+// latch queues a write behind the others to its key.
+func (l *leader) latch(w *write) {
+	queue := l.latches[string(w.key)]
+	if len(queue) > 1 && queue[1].req.Answered() {
+		queue = append(queue[:1], slices.DeleteFunc(queue[1:], func(w *write) bool { return w.req.Answered() })...)
+	}
+	l.latches[string(w.key)] = append(queue, w)
+	if len(queue) == 0 && !l.begin(w) {
+		l.unlatch(w)
+	}
+}
+
+// unlatch passes the latch on, past any writes that end at once.
+func (l *leader) unlatch(w *write) {
+	for queue := l.latches[string(w.key)][1:]; len(queue) > 0; queue = queue[1:] {
+		l.latches[string(w.key)] = queue
+		if l.begin(queue[0]) {
+			return
+		}
+	}
+	delete(l.latches, string(w.key))
+}
+
+// begin starts an attempt, and reports whether it still needs the latch.
+func (l *leader) begin(w *write) bool {
+	if w.req.Answered() {
+		return false
+	}
+	request := requestOf(w.RequestId, w.key)
+	if result := l.result(request); result != nil {
+		return l.repeat(w, request, result)
+	}
+	if err := l.tooLate(request, w.Retry); err != nil {
+		w.req.Fail(err)
+		return false
+	}
+	if l.table.Dropping {
+		l.Serve(w.req)
+		return false
+	}
+	w.commit = &wire.Commit{Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version}
+	w.commit.Fingerprint, w.commit.Retry, w.commit.FutureId = schema.Fingerprint(w.WriteRequest), w.Retry, l.fromTheFuture(request)
+	w.claims, w.leaves, w.intended, w.covers = nil, nil, nil, nil
+	refusal := l.evaluate(w)
+	if refusal != nil && !w.mustLog() {
+		l.term.Confirm(func() { w.req.Fail(refusal) })
+		return false
+	}
+	wait, overloaded := l.pressure(w.commit)
+	if refusal == nil && overloaded != nil {
+		w.req.Fail(overloaded)
+		return false
+	}
+
+	l.lastSequence++
+	w.commit.Attempt = &wire.Attempt{Term: l.term.Number(), Sequence: l.lastSequence}
+	l.live = append(l.live, w)
+	switch {
+	case refusal != nil:
+		l.abort(w, refusal)
+	case wait > 0:
+		l.term.After(wait, func() { l.placeIntents(w) })
+	default:
+		l.placeIntents(w)
+	}
+	return true
+}
+
+// mustLog reports whether a refusal must be logged: an earlier try may still be
+// on its way, and must meet the same end.
+func (w *write) mustLog() bool { return w.Retry && len(w.RequestId) > 0 }
+
+// evaluate fills in the commit, or says why there will be none.
+func (l *leader) evaluate(w *write) *api.Error {
+	old, c := l.read(w.key), w.commit
+	switch exists := old.Version != 0; {
+	case w.repair != nil:
+		return l.addRepair(w, old)
+	case w.IfAbsent && exists:
+		return api.Errorf(api.Error_CONDITION_FAILED, "the record exists, at version %d", old.Version)
+	case w.IfVersion != nil && *w.IfVersion != old.Version:
+		return api.Errorf(api.Error_CONDITION_FAILED, "the record is at version %d (0 means absent), not %d", old.Version, *w.IfVersion)
+	case w.Op == api.WriteRequest_PUT && !exists:
+		c.Op, c.Record = wire.Commit_CREATE, w.Fields
+	case w.Op == api.WriteRequest_PUT:
+		c.Op, c.Record = wire.Commit_REPLACE, w.Fields
+	case !exists:
+		return l.notFound()
+	case w.Op == api.WriteRequest_DELETE:
+		c.Op = wire.Commit_DELETE
+	default:
+		if err := schema.CheckUpdateOf(old.Record, w.Fields, w.Remove); err != nil {
+			return shard.AsError(err)
+		}
+		c.Op, c.Record = wire.Commit_REPLACE, record.Update(old.Record, w.Fields, w.Remove)
+		if len(c.Record) > record.MaxBytes {
+			return api.Errorf(api.Error_INVALID, "the update would make the record %d bytes, and the limit is %d", len(c.Record), record.MaxBytes)
+		}
+	}
+	for _, b := range l.builds {
+		if err := l.addEffects(w, b, old); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// placeIntents places the claims one by one, then all the marks at once.
+func (l *leader) placeIntents(w *write) {
+	switch {
+	case w.req.Answered():
+		l.abort(w, api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed"))
+	case len(w.claims) > 0:
+		l.claim(w)
+	case len(w.leaves) > 0:
+		leaves, left := w.leaves, len(w.leaves)
+		w.leaves = nil
+		for _, leave := range leaves {
+			l.mark(w, leave.effect, leave.feed, func() {
+				if left--; left == 0 {
+					l.placeIntents(w)
+				}
+			})
+		}
+	default:
+		l.decide(w)
+	}
+}
+
+func (l *leader) claim(w *write) {
+	claim := w.claims[0]
+	w.claims = w.claims[1:]
+	w.intend(claim)
+	failpoint.Hit("claim-sending")
+	l.term.Call(claim.Shard, intentFor(claim, w), min(w.req.Deadline-l.term.Now(), claimTimeout), func(reply *wire.Reply) {
+		switch err := reply.Error; err.GetCode() {
+		case api.Error_UNSPECIFIED:
+			failpoint.Hit("claim-granted")
+			l.placeIntents(w)
+		case api.Error_DUPLICATE, api.Error_OVERLOADED, api.Error_INDEX_NOT_READY:
+			l.abort(w, err)
+		default:
+			l.abort(w, api.Errorf(api.Error_UNAVAILABLE, "a unique value could not be claimed: %s", err.Message))
+		}
+	})
+}
+
+func intentFor(e *wire.Effect, w *write) *wire.Request {
+	return &wire.Request{Op: &wire.Request_Intent{Intent: &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: w.commit.Attempt}}}
+}
+
+// abort logs that the attempt will never commit, which frees its intents.
+func (l *leader) abort(w *write, why *api.Error) {
+	c := &wire.Commit{Attempt: w.commit.Attempt, TableVersion: w.commit.TableVersion, Refusal: why}
+	for _, e := range w.intended {
+		c.Effects = append(c.Effects, &wire.Effect{Shard: e.Shard, Op: wire.Effect_RELEASE, Key: e.Key, RecordAt: e.RecordAt})
+	}
+	if w.mustLog() && final(why) {
+		c.Request, c.Fingerprint, c.Retry, c.FutureId = w.commit.Request, w.commit.Fingerprint, true, w.commit.FutureId
+	}
+	w.commit = c
+	l.decide(w)
+}
+
+// final reports whether a refusal is an answer, and not a reason to try again.
+func final(err *api.Error) bool {
+	switch err.Code {
+	case api.Error_INVALID, api.Error_NOT_FOUND, api.Error_DUPLICATE, api.Error_CONDITION_FAILED:
+		return true
+	}
+	return false
+}
+
+// decide proposes the attempt's end. Commands apply in order, so it can carry
+// the floor past every attempt that has been proposed.
+func (l *leader) decide(w *write) {
+	c := w.commit
+	l.live = slices.DeleteFunc(l.live, func(other *write) bool { return other == w })
+	if c.Floor = l.lastSequence + 1; len(l.live) > 0 {
+		c.Floor = l.live[0].commit.Attempt.Sequence
+	}
+	w.req.Proposed = w.req.Proposed || c.Op != wire.Commit_ABORT
+	l.propose(&wire.BaseCommand{Commit: c}, func(result any) { l.decided(w, result) })
+	if len(w.intended) > 0 {
+		failpoint.Hit("commit-proposed")
+	}
+}
+
+func (l *leader) decided(w *write, result any) {
+	c, tookEffect := result.(*wire.Commit)
+	l.remember(c)
+	for _, cover := range w.covers {
+		cover.count(-1)
+	}
+	if len(w.intended) > 0 {
+		failpoint.Hit("commit-applied")
+	}
+	switch {
+	case !tookEffect: // The table's definition changed under it.
+		w.req.Proposed = false
+		if l.begin(w) {
+			return
+		}
+	case c.Refusal != nil && len(c.Request) == 0:
+		l.push(c.Effects)
+		w.req.Fail(c.Refusal)
+	default:
+		l.push(c.Effects)
+		l.answer(w, l.resultOf(c))
+	}
+	l.unlatch(w)
+}
+
+// answer gives a logged result, which needs no confirmation.
+func (l *leader) answer(w *write, result *wire.Result) {
+	if result.Refusal != nil {
+		refusal := result.Refusal.CloneVT()
+		refusal.Logged = true
+		w.req.Fail(refusal)
+		return
+	}
+	w.req.Reply(&wire.Reply{Result: &wire.Reply_Write{Write: &api.WriteReply{
+		Version: result.Version,
+		Record:  result.Record,
+		Token:   token.Encode(l.term.View().Cluster, l.table.Id, l.id, result.Version),
+	}}})
+}

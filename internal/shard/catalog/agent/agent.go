@@ -1,0 +1,242 @@
+// Package agent speaks for a node to the catalog. It tells the catalog
+// that the node is up and how its shards are doing, and keeps the node's copy
+// of the catalog current and on disk.
+//
+// Both directions carry only what has changed, and one heartbeat is in flight
+// at a time, so an idle node costs the catalog one small call a second.
+// Nothing on the data path waits for the agent.
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	beatInterval = time.Second
+	beatTimeout  = 2 * time.Second
+	// retryAfter keeps nodes from swamping a catalog that is in trouble.
+	retryAfter = 250 * time.Millisecond
+	// saveInterval spares the disk while the catalog changes quickly.
+	saveInterval = 250 * time.Millisecond
+	maxStrangers = 8
+)
+
+// Config says which node an agent speaks for.
+type Config struct {
+	// Node has the node's id, and the addresses and zone that it has in this run.
+	Node *api.Node
+	Run  uint64
+	// MemoryBytes and Lanes are the node's size, by which the catalog bounds the schema.
+	MemoryBytes, Lanes int
+	// Save stores the whole catalog, so that the node can start without it. If it fails, it does not return.
+	Save func(*api.Delta)
+	// Answered, if set, is told after each heartbeat whether the catalog answered it.
+	Answered func(bool)
+	// Disk, if set, says how much space the node has.
+	Disk func() *api.Disk
+	// Traffic, if set, says how busy the node is.
+	Traffic func() *api.Traffic
+	// Damage, if set, says what the node has found wrong with its disk.
+	Damage func() *api.Damage
+	// TooOld is told if the cluster is at a data format that the node does not know. It must stop the node.
+	TooOld func(error)
+	// Expelled, if set, is called once if the catalog has forgotten this store: another has its name, and no shard needs it.
+	Expelled func()
+}
+
+type agent struct {
+	Config
+	env shard.AgentEnv
+
+	sequence uint64
+	// told is what the catalog's leader has of this node's reports, by shard id.
+	// It means nothing unless inStep.
+	told    []*wire.Report
+	inStep  bool
+	beating bool
+	// A heartbeat goes at `due`, or as soon after `earliest` as there is news.
+	due, earliest time.Duration
+	poked         bool
+	// strangers are the nodes last met that the view did not list.
+	strangers []uint32
+
+	saved    uint64
+	saving   bool
+	nextSave time.Duration
+}
+
+// New returns the agent of a node whose view already knows of the node.
+func New(env shard.AgentEnv, config Config) shard.Agent {
+	return &agent{Config: config, env: env}
+}
+
+func (a *agent) Serve(r *shard.Request) {
+	r.Reply(&wire.Reply{})
+	switch op := r.GetCatalog().GetOp().(type) {
+	case *wire.CatalogRequest_Read:
+		if view := a.env.View(); view.Version > op.Read.Since {
+			a.tell(r.From.Node, &wire.CatalogRequest{Op: &wire.CatalogRequest_News{News: view.Whole()}})
+		}
+	case *wire.CatalogRequest_News:
+		a.learn(op.News)
+	default:
+		a.poked = true
+		a.beat()
+	}
+}
+
+func (a *agent) Met(node uint32) {
+	if !slices.Contains(a.strangers, node) {
+		a.strangers = append(a.strangers[max(len(a.strangers)+1-maxStrangers, 0):], node)
+	}
+}
+
+// askAround asks some other node for a newer copy. The catalog may be down just
+// because this node, by its old copy, looks for its replicas in the wrong places.
+// The copy can be so old that none of its nodes is left, so the strangers are asked too.
+func (a *agent) askAround() {
+	view := a.env.View()
+	nodes := view.Nodes()
+	read := &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: view.Version}}
+	a.tell(nodes[a.env.Rand().IntN(len(nodes))].Id, &wire.CatalogRequest{Op: read})
+	for _, node := range a.strangers {
+		a.tell(node, &wire.CatalogRequest{Op: read})
+	}
+}
+
+func (a *agent) tell(node uint32, request *wire.CatalogRequest) {
+	a.env.Tell(shard.Address{Node: node}, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}})
+}
+
+func (a *agent) Tick() {
+	a.beat()
+	a.save()
+}
+
+func (a *agent) beat() {
+	now := a.env.Now()
+	if a.beating || now < a.earliest {
+		return
+	}
+	reports, replicas := a.env.Reports()
+	if now < a.due && !a.poked && slices.EqualFunc(a.told, reports, sameNews) {
+		return
+	}
+	a.sequence++
+	view := a.env.View()
+	beat := &wire.Heartbeat{
+		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
+		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
+		MemoryBytes: uint64(a.MemoryBytes), Lanes: uint32(a.Lanes),
+	}
+	if a.inStep {
+		beat.Reports, beat.Ended = changes(a.told, reports)
+	}
+	if !topology.SameSettings(view.Node(a.Node.Id), a.Node) {
+		beat.Moved = a.Node
+	}
+	if a.Damage != nil {
+		beat.Damage = a.Damage()
+	}
+	if a.Disk != nil {
+		beat.Disk = a.Disk()
+	}
+	if a.Traffic != nil {
+		beat.Traffic = a.Traffic()
+	}
+	// The jitter parts nodes that were started, or poked, together.
+	a.due = now + beatInterval - time.Duration(a.env.Rand().Int64N(int64(beatInterval/5)))
+	a.told, a.beating, a.poked = slices.Clone(reports), true, false
+	request := &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: beat}}
+	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}}, beatTimeout, a.hear)
+}
+
+func (a *agent) hear(reply *wire.Reply) {
+	a.beating = false
+	if a.Answered != nil {
+		a.Answered(reply.Error == nil)
+	}
+	a.inStep = reply.Error == nil && !reply.GetCatalog().GetResend()
+	if !a.inStep {
+		a.due = 0
+	}
+	if reply.Error != nil {
+		a.earliest = a.env.Now() + retryAfter
+		a.askAround()
+	}
+	if delta := reply.GetCatalog().GetDelta(); delta != nil {
+		a.learn(delta)
+	}
+}
+
+func (a *agent) learn(delta *api.Delta) {
+	view := a.env.View().Apply(delta)
+	if view == a.env.View() {
+		return
+	}
+	if err := version.Of(a.Node).Check(view.Format); err != nil {
+		a.TooOld(fmt.Errorf("this node cannot be part of its cluster: %w", err))
+		return
+	}
+	a.env.SetView(view)
+	a.strangers = slices.DeleteFunc(a.strangers, func(node uint32) bool { return view.Node(node) != nil })
+	if self := view.Node(a.Node.Id); a.Expelled != nil && self == nil {
+		a.Expelled()
+		a.Expelled = nil
+	}
+	a.save()
+}
+
+func (a *agent) save() {
+	view := a.env.View()
+	if a.saving || view.Version == a.saved || a.env.Now() < a.nextSave {
+		return
+	}
+	a.saving = true
+	a.env.Offload(func() { a.Save(view.Whole()) }, func() {
+		a.saving, a.nextSave = false, a.env.Now()+saveInterval
+		a.saved = view.Version
+		a.env.ViewSaved(view)
+	})
+}
+
+// changes compares two lists of reports, both by shard id.
+func changes(old, now []*wire.Report) (changed []*wire.Report, ended []uint32) {
+	for _, r := range now {
+		for len(old) > 0 && old[0].Shard < r.Shard {
+			ended, old = append(ended, old[0].Shard), old[1:]
+		}
+		if len(old) == 0 || !old[0].EqualVT(r) {
+			changed = append(changed, r)
+		}
+		if len(old) > 0 && old[0].Shard == r.Shard {
+			old = old[1:]
+		}
+	}
+	for _, r := range old {
+		ended = append(ended, r.Shard)
+	}
+	return changed, ended
+}
+
+// sameNews reports whether two reports agree in all that somebody waits for.
+// Counters and lag can wait for the next heartbeat.
+func sameNews(a, b *wire.Report) bool {
+	x, y := a.Index, b.Index
+	return a == b || a.Shard == b.Shard && a.Term == b.Term &&
+		a.SettledVersion == b.SettledVersion &&
+		slices.Equal(a.Removed, b.Removed) &&
+		slices.Equal(a.WaitingFor, b.WaitingFor) &&
+		slices.Equal(a.GivenUp, b.GivenUp) &&
+		a.Base.GetTableVersion() == b.Base.GetTableVersion() &&
+		x.GetCovered() == y.GetCovered() && x.GetLost() == y.GetLost() && x.GetRetired() == y.GetRetired() &&
+		len(x.GetDuplicates()) == len(y.GetDuplicates())
+}

@@ -1,0 +1,282 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// A shard count is fixed for good, so the defaults leave room to grow.
+	minDefaultTableShards = 16
+	minDefaultIndexShards = 8
+	maxDefaultShards      = 1024
+	maxIndexesPerTable    = 32
+	// explainAfter is how long a caller waits before it is told what for. The
+	// change is no nearer its end for that, and the caller may ask again.
+	explainAfter = 5 * time.Second
+)
+
+// alter decides a change once for each request id, logs the outcome whatever
+// it is, and answers when the change has taken effect.
+func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
+	// What a newer client adds would be ignored here, and in the log it would stop every replica.
+	if err := wire.CheckKnown(req); err != nil {
+		r.Fail(shard.AsError(err))
+		return
+	}
+	if spread := req.GetSpread(); spread != nil {
+		l.confirm(r, func() { l.declareSpread(r, spread) })
+		return
+	}
+	earlier := func() *wire.AlterOutcome {
+		return cmp.Or(l.machine.outcomes[req.GetRequestId()], l.unapplied[req.GetRequestId()])
+	}
+	obstacle := func() *api.Error {
+		if earlier() != nil {
+			return nil
+		}
+		if req.GetCreateTable() != nil && !l.canPlace(max(int(req.GetCreateTable().Replicas), api.DefaultReplicas)) {
+			return notYet("too few nodes are up to place new shards; see `ledgerline status`")
+		}
+		return l.nameInUse(req)
+	}
+	l.awaitOrExplain(r, obstacle, func() {
+		e := l.edit()
+		outcome := earlier()
+		fingerprint := schema.AlterFingerprint(req)
+		if outcome != nil && outcome.Fingerprint != fingerprint {
+			outcome = &wire.AlterOutcome{Code: uint32(api.Error_INVALID), Message: "the request id has been used for a different change; give each change an id of its own"}
+		}
+		if outcome == nil {
+			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId(), Fingerprint: fingerprint}
+			err := l.decide(e, req, outcome)
+			outcome.Code, outcome.Message = uint32(err.GetCode()), err.GetMessage()
+			if outcome.RequestId != 0 {
+				e.outcomes = append(e.outcomes, outcome)
+			}
+		}
+		r.Proposed = true
+		l.commit(e, func() { l.conclude(r, req, outcome) })
+	})
+}
+
+// awaitOrExplain calls then once there is no obstacle. If one lasts, the caller
+// is told of it, soon enough that the answer arrives before it gives up.
+func (l *leader) awaitOrExplain(r *shard.Request, obstacle func() *api.Error, then func()) {
+	explainAt := l.term.Now() + min(explainAfter, (r.Deadline-l.term.Now())/2)
+	l.await(r, func() bool { return l.term.Now() >= explainAt || obstacle() == nil }, func() {
+		if err := obstacle(); err != nil {
+			r.Fail(err)
+		} else {
+			then()
+		}
+	})
+}
+
+// notYet is the answer to a change that has to wait. It is worth asking again.
+func notYet(format string, args ...any) *api.Error {
+	err := api.Errorf(api.Error_UNAVAILABLE, format, args...)
+	err.RetryAfterMs = 1000
+	return err
+}
+
+// decide makes a change and notes its subject, or leaves the edit as it is.
+func (l *leader) decide(e *edit, req *api.AlterRequest, subject *wire.AlterOutcome) *api.Error {
+	switch c := req.GetChange().(type) {
+	case *api.AlterRequest_CreateTable:
+		return l.createTable(e, c.CreateTable, subject)
+	case *api.AlterRequest_DropTable:
+		return l.dropTable(e, c.DropTable, subject)
+	case *api.AlterRequest_CreateIndex:
+		return l.createIndex(e, c.CreateIndex)
+	case *api.AlterRequest_DropIndex:
+		return l.dropIndex(e, c.DropIndex, subject)
+	case *api.AlterRequest_PauseBuild:
+		return l.pause(e, c.PauseBuild, true)
+	case *api.AlterRequest_ResumeBuild:
+		return l.pause(e, c.ResumeBuild, false)
+	case *api.AlterRequest_SetReplicas:
+		return l.setReplicas(e, c.SetReplicas)
+	case *api.AlterRequest_DrainNode:
+		return l.drain(e, c.DrainNode, true)
+	case *api.AlterRequest_UndrainNode:
+		return l.drain(e, c.UndrainNode, false)
+	case *api.AlterRequest_CreateApiKey:
+		return l.createAPIKey(e, c.CreateApiKey)
+	case *api.AlterRequest_RevokeApiKey:
+		return l.revokeAPIKey(e, c.RevokeApiKey)
+	}
+	return api.Errorf(api.Error_INVALID, "the request names no change")
+}
+
+// conclude answers a change that has been logged, once it has taken effect.
+func (l *leader) conclude(r *shard.Request, req *api.AlterRequest, outcome *wire.AlterOutcome) {
+	reply := func() {
+		if outcome.Code != 0 {
+			r.Fail(&api.Error{Code: api.Error_Code(outcome.Code), Message: outcome.Message})
+		} else {
+			answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}})
+		}
+	}
+	start, version := l.term.Now(), l.machine.view.Version
+	switch req.Change.(type) {
+	case *api.AlterRequest_CreateTable:
+		l.await(r, func() bool {
+			t := l.machine.view.Table(outcome.Table)
+			return t == nil || l.serves(t)
+		}, reply)
+	case *api.AlterRequest_DropTable, *api.AlterRequest_DropIndex:
+		l.awaitOrExplain(r, func() *api.Error { return l.unfinishedDrop(outcome) }, reply)
+	case *api.AlterRequest_CreateApiKey:
+		// A node that lags only refuses the new key for a while, and the caller must get to show its secret.
+		l.await(r, func() bool { return outcome.Code != 0 || l.roll.allHave(version) || l.term.Now()-start >= explainAfter }, reply)
+	case *api.AlterRequest_RevokeApiKey:
+		// "There is no such key" waits too, for it may follow a revocation that is unfinished.
+		l.awaitOrExplain(r, func() *api.Error { return l.unfinishedRevocation(req.GetRevokeApiKey(), version) }, reply)
+	default:
+		reply()
+	}
+}
+
+// underWay is the answer to a change that is logged, and will take effect unaided.
+func underWay(format string, args ...any) *api.Error {
+	err := notYet(format, args...)
+	err.Logged = true
+	return err
+}
+
+func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOutcome) *api.Error {
+	if err := schema.CheckTable(c); err != nil {
+		return shard.AsError(err)
+	}
+	if t := l.ahead.TableNamed(c.Name); t != nil {
+		if !slices.Equal(t.Key, c.Key) || c.Shards != 0 && int(c.Shards) != len(t.Ranges) {
+			return api.Errorf(api.Error_INVALID, "table %q already exists, with key %q and %d shards; drop it first, or choose another name", t.Name, t.Key, len(t.Ranges))
+		}
+		if c.Replicas != 0 && int(c.Replicas) != t.WantedReplicas() {
+			return api.Errorf(api.Error_INVALID, "table %q already exists, with %d replicas; `ledgerline replicas set` changes that", t.Name, t.WantedReplicas())
+		}
+		subject.Table = t.Id
+		return nil
+	}
+	if err := checkRoom(l.ahead, c.Replicas); err != nil {
+		return err
+	}
+	byDefault := min(max(len(l.ahead.Nodes()), minDefaultTableShards), maxDefaultShards)
+	shards := cmp.Or(c.Shards, uint32(byDefault))
+	if err := l.checkCapacity(0, layout{baseShards: int(shards), replicas: cmp.Or(int(c.Replicas), api.DefaultReplicas)}); err != nil {
+		return err
+	}
+	if l.ahead.Provisional() {
+		e.shard(api.CatalogShard).Provisional = false
+	}
+	e.last.Table++
+	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Replicas: c.Replicas, Version: e.version}
+	t.Ranges = l.createShards(e, t, 0, shards)
+	e.tables[t.Id], subject.Table = t, t.Id
+	l.term.Log().Info("table created", "table", t.Name, "shards", len(t.Ranges))
+	return nil
+}
+
+func (l *leader) dropTable(e *edit, name string, subject *wire.AlterOutcome) *api.Error {
+	t, err := findTable(l.ahead, name)
+	if err != nil {
+		return err
+	}
+	subject.Table = t.Id
+	if !t.Dropping {
+		e.table(t.Id).Dropping = true
+		l.term.Log().Info("dropping table", "table", t.Name)
+	}
+	return nil
+}
+
+func (l *leader) createIndex(e *edit, c *api.CreateIndex) *api.Error {
+	t, err := findTable(l.ahead, c.GetName().GetTable())
+	if err != nil {
+		return err
+	}
+	if err := schema.CheckIndex(t, c); err != nil {
+		return shard.AsError(err)
+	}
+	definition := c.Definition.CloneVT()
+	old := topology.IndexNamed(t, c.Name.Index)
+	switch {
+	case old == nil && len(t.Indexes) >= maxIndexesPerTable:
+		return api.Errorf(api.Error_INVALID, "table %q has %d indexes, which is the limit; drop one first", t.Name, len(t.Indexes))
+	case old == nil, old.State == api.Index_FAILED:
+	default:
+		definition.Shards = cmp.Or(definition.Shards, old.Definition.Shards)
+		if !definition.EqualVT(old.Definition) {
+			return api.Errorf(api.Error_INVALID, "index %q of table %q already exists, with another definition; drop it first, or choose another name", old.Name, t.Name)
+		}
+		return nil
+	}
+	definition.Shards = cmp.Or(definition.Shards, uint32(max(len(t.Ranges)/4, minDefaultIndexShards)))
+	wanted := l.layoutOf(t)
+	wanted.indexShards += int(definition.Shards)
+	if err := l.checkCapacity(t.Id, wanted); err != nil {
+		return err
+	}
+	if old != nil {
+		e.index(t.Id, old.Build).State = api.Index_DROPPING
+	}
+	addBuild(e, t, &api.Index{Name: c.Name.Index, Definition: definition, State: api.Index_SAMPLING})
+	return nil
+}
+
+func addBuild(e *edit, t *api.Table, x *api.Index) {
+	e.last.Build++
+	x.Build = e.last.Build
+	t = e.table(t.Id)
+	t.Indexes = append(t.Indexes, x)
+}
+
+func (l *leader) dropIndex(e *edit, name *api.IndexName, subject *wire.AlterOutcome) *api.Error {
+	t, x, err := findIndex(l.ahead, name)
+	if err != nil {
+		return err
+	}
+	switch {
+	case t.Dropping || topology.Dropping(x): // This request ends with the drop that is under way.
+	case active(x):
+		l.setState(e, t, x, api.Index_RETIRING)
+	default:
+		l.setState(e, t, x, api.Index_DROPPING)
+	}
+	subject.Table, subject.Build = t.Id, x.Build
+	return nil
+}
+
+func (l *leader) pause(e *edit, name *api.IndexName, paused bool) *api.Error {
+	t, x, err := findIndex(l.ahead, name)
+	if err == nil && !t.Dropping && x.Paused != paused && (x.State == api.Index_SAMPLING || x.State == api.Index_BUILDING) {
+		e.index(t.Id, x.Build).Paused = paused
+	}
+	return err
+}
+
+func findTable(view *topology.View, name string) (*api.Table, *api.Error) {
+	if t := view.TableNamed(name); t != nil {
+		return t, nil
+	}
+	return nil, api.Errorf(api.Error_NOT_FOUND, "there is no table named %q", name)
+}
+
+func findIndex(view *topology.View, name *api.IndexName) (*api.Table, *api.Index, *api.Error) {
+	t, err := findTable(view, name.GetTable())
+	if err != nil {
+		return nil, nil, err
+	}
+	if x := topology.IndexNamed(t, name.GetIndex()); x != nil {
+		return t, x, nil
+	}
+	return nil, nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index named %q", t.Name, name.GetIndex())
+}

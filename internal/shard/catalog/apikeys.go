@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+)
+
+// maxAPIKeys is a bound because every node keeps them all.
+const maxAPIKeys = 4096
+
+func (l *leader) createAPIKey(e *edit, key *api.APIKey) *api.Error {
+	if err := auth.CheckKey(key); err != nil {
+		return err
+	}
+	switch {
+	case apiKeyNamed(l.ahead, key.Name) != nil:
+		return api.Errorf(api.Error_INVALID, "API key %q already exists; revoke it first, or choose another name", key.Name)
+	case l.ahead.APIKeyHashed(key.Hash) != nil:
+		return api.Errorf(api.Error_INVALID, "another API key has the same secret")
+	case len(l.ahead.APIKeys()) >= maxAPIKeys:
+		return api.Errorf(api.Error_INVALID, "there are %d API keys, which is the limit; revoke one first", maxAPIKeys)
+	}
+	e.last.ApiKey++
+	key = key.CloneVT()
+	key.Id = e.last.ApiKey
+	e.apiKeys[key.Id] = key
+	l.term.Log().Info("API key created", "name", key.Name)
+	return nil
+}
+
+func (l *leader) revokeAPIKey(e *edit, name string) *api.Error {
+	key := apiKeyNamed(l.ahead, name)
+	if key == nil {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", name)
+	}
+	e.apiKeys[key.Id] = nil
+	l.term.Log().Info("API key revoked", "name", name)
+	return nil
+}
+
+// unfinishedRevocation returns nil once no node can accept a key that a version
+// of the catalog lacks, even after a restart. A node that is silent may only be
+// cut off, so it counts, unless it has been drained and so is no longer in use.
+func (l *leader) unfinishedRevocation(name string, version uint64) *api.Error {
+	var unaware []string
+	held := holdings(l.machine.view)
+	for _, n := range l.machine.view.Nodes() {
+		removed := n.State == api.Node_DRAINING && held[n.Id] == 0 && l.roll.called() && !l.roll.heard.up(n.Id)
+		if current(n) && !removed && l.roll.contact(n.Id).saved < version {
+			unaware = append(unaware, n.Name)
+		}
+	}
+	if len(unaware) == 0 {
+		return nil
+	}
+	return underWay("the catalog has no API key %q any more, but %s may accept it until the news gets there; all other nodes refuse it", name, listOf("node", unaware))
+}
+
+func apiKeyNamed(view *topology.View, name string) *api.APIKey {
+	for _, key := range view.APIKeys() {
+		if key.Name == name {
+			return key
+		}
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The states of a build:
+//
+//	SAMPLING ─▶ BUILDING ─▶ READY ─▶ RETIRING ─▶ DROPPING ─▶ gone
+//	               │          └─ lost ─▶ DROPPING, and a new build is BUILDING
+//	               └─ duplicates, or unindexable records ─▶ FAILED
+//
+// Index shards go last, after every base shard has logged that it no longer
+// keeps the build. Until then a write may still need to place a claim there.
+// The steps from RETIRING on are in drops.go.
+
+// tendTable takes a table and its builds one step further, where they can go.
+func (l *leader) tendTable(t *api.Table) {
+	if t.Dropping {
+		l.change(func(e *edit) { l.tendDroppedTable(e, t) })
+		return
+	}
+	for _, x := range t.Indexes {
+		// One command for each build, so that placement sees the last one's shards.
+		l.change(func(e *edit) { l.tendBuild(e, l.ahead.Table(t.Id), x) })
+	}
+}
+
+func (l *leader) tendBuild(e *edit, t *api.Table, x *api.Index) {
+	switch x.State {
+	case api.Index_SAMPLING:
+		if s := l.sample(t, x); s.pending == 0 && l.canPlace(t.WantedReplicas()) {
+			next := l.setState(e, t, x, api.Index_BUILDING)
+			next.Frozen = s.spreads(len(t.Ranges), x.Definition.Shards)
+			next.Ranges = l.createShards(e, t, x.Build, x.Definition.Shards)
+		}
+	case api.Index_BUILDING, api.Index_READY:
+		l.tendKept(e, t, x)
+	case api.Index_FAILED:
+		if len(x.Ranges) > 0 && len(l.roll.heard.behind(l.ahead, t)) == 0 {
+			e.removeShards(x.Ranges)
+			e.index(t.Id, x.Build).Ranges = nil
+		}
+	case api.Index_RETIRING, api.Index_DROPPING:
+		l.tendDroppedBuild(e, t, x)
+	}
+}
+
+func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
+	reports := l.roll.heard.reports(l.ahead, x.Ranges)
+	covered, lost := true, x.Incomplete
+	var duplicates []*api.Duplicate
+	for _, r := range reports {
+		covered, lost = covered && r.GetIndex().GetCovered(), lost || r.GetIndex().GetLost()
+		duplicates = append(duplicates, r.GetIndex().GetDuplicates()...)
+	}
+	unindexable := l.unindexable(t, x)
+	switch {
+	case len(unindexable) > 0 && !heldBack(t, x):
+		next := l.setState(e, t, x, api.Index_FAILED)
+		next.Failure = "some records cannot be indexed; change or delete them, then create the index again"
+		next.Unindexable = unindexable
+	case lost:
+		if l.canPlace(t.WantedReplicas()) {
+			l.rebuild(e, t, x, reports)
+		}
+	case x.State == api.Index_READY, heldBack(t, x):
+	case len(duplicates) > 0:
+		next := l.setState(e, t, x, api.Index_FAILED)
+		next.Failure = "several records share a value of this unique index; change or delete them, then create the index again"
+		next.Duplicates = duplicates[:min(len(duplicates), api.MaxListed)]
+	case covered:
+		l.setState(e, t, x, api.Index_READY)
+	}
+}
+
+// unindexable returns the records that a build's scans could not index, once the list is
+// full or every scan has ended. Failing at the first would have the user mend one for each build.
+func (l *leader) unindexable(t *api.Table, x *api.Index) (found []*api.Unindexable) {
+	if x.State != api.Index_BUILDING {
+		return nil
+	}
+	ended := 0
+	for _, r := range l.roll.heard.reports(l.ahead, t.Ranges) {
+		for _, scan := range r.GetBase().GetScans() {
+			if scan.Build != x.Build {
+				continue
+			}
+			found = append(found, scan.Unindexable...)
+			if scan.Done {
+				ended++
+			}
+		}
+	}
+	if len(found) < api.MaxListed && ended < len(t.Ranges) {
+		return nil
+	}
+	return found[:min(len(found), api.MaxListed)]
+}
+
+// rebuild replaces a build that has fallen off a change log. Both happen in
+// one command, so no base shard is ever without a unique index's rule.
+func (l *leader) rebuild(e *edit, t *api.Table, old *api.Index, reports []*wire.Report) {
+	l.term.Log().Warn("index has fallen off a change log; rebuilding it", "table", t.Name, "index", old.Name)
+	l.setState(e, t, old, api.Index_DROPPING)
+	x := &api.Index{
+		Name: old.Name, Definition: old.Definition, State: api.Index_BUILDING, Paused: old.Paused,
+		Frozen: spreads(old, reports), Rebuild: old.Rebuild || old.State == api.Index_READY,
+	}
+	addBuild(e, t, x)
+	x.Ranges = l.createShards(e, t, x.Build, x.Definition.Shards)
+}
+
+// heldBack reports whether a unique rebuild waits for a build that it replaces.
+// Once it is ready, or has failed, records gain values that the old one never
+// hears of, so the old one must by then have stopped answering "not found".
+func heldBack(t *api.Table, x *api.Index) bool {
+	return x.Rebuild && x.Definition.Unique && len(topology.Replaced(t, x)) > 0
+}
+
+func (l *leader) setState(e *edit, t *api.Table, x *api.Index, state api.Index_State) *api.Index {
+	l.term.Log().Info("index changes state", "table", t.Name, "index", x.Name, "build", x.Build, "state", state.String())
+	delete(l.samples, x.Build)
+	next := e.index(t.Id, x.Build)
+	next.State, next.Paused = state, x.Paused && state == api.Index_BUILDING
+	return next
+}
+
+// active reports whether a build is being fed, and is meant to go on.
+func active(x *api.Index) bool { return x.State == api.Index_BUILDING || x.State == api.Index_READY }
+
+// serves reports whether every base shard has a leader, and has logged the table.
+func (l *leader) serves(t *api.Table) bool {
+	return every(l.roll.heard.reports(l.ahead, t.Ranges), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() > 0 })
+}

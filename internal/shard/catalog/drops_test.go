@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// pending checks that a change is told to wait, and for what.
+func (w *world) pending(req *wire.CatalogRequest, reason string) {
+	w.Helper()
+	err := w.ask(req).Error
+	if err.GetCode() != api.Error_UNAVAILABLE || err.RetryAfterMs == 0 || !strings.Contains(err.Message, reason) {
+		w.Fatalf("got %v, want to be told to wait for %q", err, reason)
+	}
+}
+
+// holdIndex keeps one index shard from logging its fence, and names it.
+func (w *world) holdIndex(id uint32) string {
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Id == id {
+			r.Index.Retired = false
+		}
+	}
+	return fmt.Sprint("shard ", id, " ")
+}
+
+func worldWithIndex(t *testing.T, unique bool) *world {
+	w := worldWithOrders(t, 5)
+	w.do(w.createIndex(unique))
+	w.settlesAt("READY")
+	return w
+}
+
+func TestATableKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
+	for name, hold := range map[string]func(*world) string{
+		"a base shard":   func(w *world) string { w.holdBase(); return "shard 2 " },
+		"an index shard": func(w *world) string { return w.holdIndex(w.orders().Indexes[0].Ranges[3].Shard) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldWithIndex(t, false)
+			old, awaited := w.orders(), hold(w)
+			drop, create := w.dropTable("orders"), w.createTable("orders", 12)
+			w.pending(drop, awaited)
+			w.failOver()
+			w.run(time.Hour)
+			for _, req := range []*wire.CatalogRequest{drop, w.dropTable("orders"), w.dropIndex(), create, w.createIndex(true)} {
+				w.pending(req, awaited)
+			}
+			w.hasProblem(awaited)
+			_, refusal := w.view().ServingTable("orders")
+			w.refused(refusal, api.Error_UNAVAILABLE)
+
+			w.release()
+			w.until("the drop ends unaided", func() bool { return len(w.view().Shards()) == 1 })
+			w.do(create)
+			w.do(drop)
+			if next := w.orders(); next.GetId() <= old.Id || next.Dropping {
+				t.Errorf("the second table is %v", next)
+			}
+		})
+	}
+}
+
+func TestAnIndexKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
+	w := worldWithIndex(t, true)
+	drop, create := w.dropIndex(), w.createIndex(false)
+	allWait := func(states, awaited string) {
+		t.Helper()
+		for _, req := range []*wire.CatalogRequest{drop, w.dropIndex(), create} {
+			w.pending(req, awaited)
+		}
+		w.settlesAt(states)
+		w.hasProblem(awaited)
+	}
+	allWait("RETIRING", w.holdIndex(w.orders().Indexes[0].Ranges[0].Shard))
+	// A base shard that still keeps the build refuses duplicates.
+	w.holdBase()
+	allWait("DROPPING", "shard 2 ")
+	w.release()
+	w.do(create)
+	w.do(drop)
+	w.settlesAt("READY")
+}
+
+func TestAFailedIndexIsMadeAgainOnlyOnceNoBaseShardKeepsIt(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Build == 1 {
+			r.Index.Covered, r.Index.Duplicates = false, []*api.Duplicate{{}}
+		}
+	}
+	w.do(w.createIndex(true))
+	w.until("the failure", func() bool { return w.states() == "FAILED" })
+	version := w.orders().Version - 1
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Id == 2 {
+			r.Base.TableVersion = version
+		}
+	}
+	w.pending(w.createIndex(false), "shard 2 ")
+	w.release()
+	w.do(w.createIndex(false))
+	w.settlesAt("READY")
+}
+
+// rebuildBehind loses one shard of the first build, while another never hears of that.
+func (w *world) rebuildBehind(next func(*wire.IndexReport)) (awaited string) {
+	old := w.orders().Indexes[0].Ranges
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		switch {
+		case s.Id == old[0].Shard:
+			r.Index.Lost = true
+		case s.Id == old[1].Shard:
+			r.Index.Retired = false
+		case s.Build == 2:
+			next(r.Index)
+		}
+	}
+	return fmt.Sprint("shard ", old[1].Shard, " ")
+}
+
+func TestADropWaitsForTheBuildThatARebuildReplaced(t *testing.T) {
+	w := worldWithIndex(t, false)
+	awaited := w.rebuildBehind(func(*wire.IndexReport) {})
+	w.settlesAt("DROPPING READY")
+	w.hasProblem(awaited)
+	w.pending(w.dropIndex(), awaited)
+	w.settlesAt("DROPPING RETIRING")
+	w.release()
+	w.settlesAt("")
+}
+
+// Its failure would let records gain values that the old build denies.
+func TestAUniqueRebuildFailsOnlyOnceTheOldBuildIsGone(t *testing.T) {
+	w := worldWithIndex(t, true)
+	w.rebuildBehind(func(r *wire.IndexReport) { r.Covered, r.Duplicates = false, []*api.Duplicate{{}} })
+	w.settlesAt("DROPPING BUILDING")
+}
+
+func TestARevocationNamesTheNodesThatMayStillAcceptTheKey(t *testing.T) {
+	w := newWorld(t, 5)
+	key := &api.APIKey{Name: "shop", Hash: auth.Hash("secret"), Grants: []*api.Grant{{Table: "orders", Right: api.Grant_READ}}}
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}))
+	revoke := func() *wire.CatalogRequest {
+		return w.request(&api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "shop"}})
+	}
+	absent, first := w.nodes[4], revoke()
+	absent.stop()
+	w.pending(first, "node n5 may accept")
+	w.run(time.Minute)
+	w.pending(revoke(), "node n5 may accept")
+	absent.restart()
+	w.run(5 * time.Second)
+	w.do(first)
+	if len(absent.saved.ApiKeys) > 0 {
+		t.Error("the key would be accepted after a restart")
+	}
+	w.refused(w.ask(revoke()).Error, api.Error_NOT_FOUND)
+}

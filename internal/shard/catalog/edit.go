@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// edit gathers the objects that one command changes. The objects of a view
+// never change, so it hands out copies, which bear the command's version.
+type edit struct {
+	from    *topology.View
+	version uint64
+	format  uint32
+	last    *wire.LastIds
+
+	// A nil object has been removed.
+	nodes   map[uint32]*api.Node
+	tables  map[uint32]*api.Table
+	shards  map[uint32]*api.Shard
+	apiKeys map[uint32]*api.APIKey
+
+	outcomes []*wire.AlterOutcome
+}
+
+func newEdit(from *topology.View, last *wire.LastIds) *edit {
+	return &edit{
+		from: from, version: from.Version + 1, format: from.Format, last: last,
+		nodes: map[uint32]*api.Node{}, tables: map[uint32]*api.Table{}, shards: map[uint32]*api.Shard{},
+		apiKeys: map[uint32]*api.APIKey{},
+	}
+}
+
+func (e *edit) node(id uint32) *api.Node {
+	n := copyOnce(e.nodes, e.from.Node(id), id)
+	n.Version = e.version
+	return n
+}
+
+func (e *edit) table(id uint32) *api.Table {
+	t := copyOnce(e.tables, e.from.Table(id), id)
+	t.Version = e.version
+	return t
+}
+
+func (e *edit) index(table, build uint32) *api.Index { return topology.Build(e.table(table), build) }
+
+func (e *edit) shard(id uint32) *api.Shard {
+	s := copyOnce(e.shards, e.from.Shard(id), id)
+	s.Version = e.version
+	return s
+}
+
+func (e *edit) removeShards(ranges []*api.Range) {
+	for _, r := range ranges {
+		e.shards[r.Shard] = nil
+	}
+}
+
+func copyOnce[T object[T]](copies map[uint32]T, original T, id uint32) T {
+	if _, ok := copies[id]; !ok {
+		copies[id] = original.CloneVT()
+	}
+	return copies[id]
+}
+
+func (e *edit) empty() bool {
+	return len(e.nodes)+len(e.tables)+len(e.shards)+len(e.apiKeys) == 0 && e.format == e.from.Format
+}
+
+// delta returns the objects' changes, or nil if there are none.
+func (e *edit) delta() *api.Delta {
+	if e.empty() {
+		return nil
+	}
+	d := &api.Delta{Cluster: e.from.Cluster, Since: e.from.Version, Version: e.version, Format: e.format}
+	d.Nodes, d.RemovedNodes = list(e.nodes)
+	d.Tables, d.RemovedTables = list(e.tables)
+	d.Shards, d.RemovedShards = list(e.shards)
+	d.ApiKeys, d.RemovedApiKeys = list(e.apiKeys)
+	return d
+}
+
+func list[T any](objects map[uint32]*T) (changed []*T, removed []uint32) {
+	return resolve(slices.Collect(maps.Keys(objects)), func(id uint32) *T { return objects[id] })
+}

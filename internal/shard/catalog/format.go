@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"math"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// raiseFormat takes the cluster to the newest data format that every node knows.
+// They must all be up, since one that is down may be on its way back to an older
+// program. Only a node that is gone for good has no say: replaced, or drained and down.
+func (l *leader) raiseFormat(e *edit) {
+	format := uint32(math.MaxUint32)
+	var held map[uint32]int
+	for _, n := range l.ahead.Nodes() {
+		switch {
+		case !current(n):
+		case l.roll.heard.up(n.Id):
+			format = min(format, n.NewestFormat)
+		case n.State != api.Node_DRAINING:
+			return
+		default:
+			if held == nil {
+				held = holdings(l.ahead)
+			}
+			if held[n.Id] > 0 {
+				return
+			}
+		}
+	}
+	if format > e.format && format != math.MaxUint32 {
+		e.format = format
+		l.term.Log().Info("every node knows a newer data format, so the cluster moves to it", "format", format)
+	}
+}
+
+// formatNotes says who holds up an upgrade.
+func formatNotes(view *topology.View) []string {
+	var behind []string
+	begun := false
+	for _, n := range view.Nodes() {
+		if current(n) && n.NewestFormat <= view.Format {
+			behind = append(behind, n.Name)
+		}
+		begun = begun || current(n) && n.NewestFormat > view.Format
+	}
+	if !begun {
+		return nil
+	}
+	return note(nil, "The cluster keeps its data format until every node is up and knows a newer one. Yet to be upgraded: %s.", "node", behind)
+}

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog/placement"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Genesis returns a new cluster's first catalog. The founders get the ids 1 to
+// n, and the first of them, zones permitting, hold the catalog. Every founder
+// must start from the same result.
+func Genesis(cluster uint64, founders []*api.Node, runs []uint64) *api.Delta {
+	d := &api.Delta{Cluster: cluster, Version: 1}
+	for i, founder := range founders {
+		n := founder.CloneVT()
+		n.Id, n.Version = uint32(i+1), 1
+		d.Nodes, d.Format = append(d.Nodes, n), max(d.Format, n.OldestFormat)
+	}
+	s := &api.Shard{Id: api.CatalogShard, Kind: api.Shard_CATALOG, PreferredLeader: 1, Version: 1}
+	chosen, inZone := map[uint32]bool{}, map[string]int{}
+	for perZone := 1; perZone <= placement.Replicas; perZone++ {
+		for i, n := range d.Nodes {
+			if len(s.Members) < placement.Replicas && !chosen[n.Id] && inZone[n.Zone] < perZone {
+				chosen[n.Id] = true
+				inZone[n.Zone]++
+				s.Members = append(s.Members, &api.Member{Replica: uint64(len(s.Members) + 1), Node: n.Id, Run: runs[i]})
+			}
+		}
+	}
+	s.Founders = s.CloneVT().Members
+	d.Shards = []*api.Shard{s}
+	return d
+}
+
+// lastIDs raises last to cover every id in a delta.
+func lastIDs(last *wire.LastIds, d *api.Delta) {
+	for _, n := range d.Nodes {
+		last.Node = max(last.Node, n.Id)
+	}
+	for _, t := range d.Tables {
+		last.Table = max(last.Table, t.Id)
+		for _, x := range t.Indexes {
+			last.Build = max(last.Build, x.Build)
+		}
+	}
+	for _, s := range d.Shards {
+		last.Shard = max(last.Shard, s.Id)
+		for _, m := range s.Members {
+			last.Replica = max(last.Replica, m.Replica)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// An operator gives up replicas that are lost for good. The catalog marks them, and each shard's other
+// replicas go on without them as soon as they see the mark, even if they are a minority (package rejoin).
+// The marked members then leave as any others do, and placement adds new ones.
+
+func (l *leader) giveUp(r *shard.Request, lost *wire.Lost) {
+	for _, node := range lost.Nodes {
+		l.givenUp[node] = true
+	}
+	e := l.edit()
+	markGivenUp(e, lost)
+	l.commit(e, func() { answer(r, &wire.CatalogReply{}) })
+}
+
+// heedGiveUps finishes what an operator began while the catalog was down, when only its own replicas could be told.
+func (l *leader) heedGiveUps(e *edit) {
+	s := l.ahead.Shard(api.CatalogShard)
+	_, report := l.roll.heard.leader(s)
+	if len(report.GetGivenUp()) == 0 || !l.roll.called() {
+		return
+	}
+	lost := &wire.Lost{}
+	for _, m := range s.Members {
+		if m.GivenUp || !slices.Contains(report.GivenUp, m.Replica) {
+			continue
+		}
+		lost.Replicas = append(lost.Replicas, m.Replica)
+		if !l.roll.heard.up(m.Node) {
+			lost.Nodes = append(lost.Nodes, m.Node)
+		}
+	}
+	markGivenUp(e, lost)
+}
+
+func markGivenUp(e *edit, lost *wire.Lost) {
+	for _, s := range e.from.Shards() {
+		news := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return lost.Includes(m) && !m.GivenUp })
+		left, _ := survivors(s, lost)
+		// A table's last copies are kept in case a disk turns up, until the table is dropped.
+		if !news || left == 0 && s.Kind != api.Shard_INDEX && !e.from.Table(s.Table).GetDropping() {
+			continue
+		}
+		next := e.shard(s.Id)
+		for _, m := range next.Members {
+			if lost.Includes(m) {
+				m.GivenUp = true
+				leave(next, m.Node)
+			}
+		}
+		if _, majority := survivors(s, lost); s.Kind == api.Shard_INDEX && !majority {
+			// Its entries could be fetched again, but not its claims.
+			if x := topology.Build(e.from.Table(s.Table), s.Build); x != nil && active(x) {
+				e.index(s.Table, s.Build).Incomplete = true
+			}
+		}
+	}
+}
+
+// survivors returns how many of a shard's voters are left, and whether every majority has one of them.
+func survivors(s *api.Shard, lost *wire.Lost) (left int, meetsEveryMajority bool) {
+	voters := 0
+	for _, m := range s.GetMembers() {
+		if slices.Contains(s.Joining, m.Replica) {
+			continue
+		}
+		voters++
+		if !m.GivenUp && !lost.Includes(m) {
+			left++
+		}
+	}
+	return left, voters-left <= voters/2
+}
+
+// abandoned reports whether every voter of a shard has been given up, so that it can never answer again.
+func abandoned(s *api.Shard) bool {
+	left, _ := survivors(s, &wire.Lost{})
+	return s != nil && left == 0
+}
+
+// Risks says what may be lost by giving replicas up.
+func Risks(view *topology.View, lost *wire.Lost) (risks []*api.Risk) {
+	for _, s := range view.Shards() {
+		left, safe := survivors(s, lost)
+		if safe || !slices.ContainsFunc(s.Members, lost.Includes) {
+			continue
+		}
+		t := view.Table(s.Table)
+		table, index := t.GetName(), topology.Build(t, s.Build).GetName()
+		at := slices.IndexFunc(risks, func(r *api.Risk) bool { return r.Table == table && r.Index == index })
+		if at < 0 {
+			at = len(risks)
+			risks = append(risks, &api.Risk{Table: table, Index: index})
+		}
+		if left == 0 {
+			risks[at].NoneLeft = append(risks[at].NoneLeft, s.Id)
+		} else {
+			risks[at].MinorityLeft = append(risks[at].MinorityLeft, s.Id)
+		}
+	}
+	return risks
+}
+
+// skipIDs passes over the ids that lost entries may have given out. A store that was given up may return with those.
+func skipIDs(last *wire.LastIds) {
+	const skipped = 1 << 16
+	last.Node += skipped
+	last.Table += skipped
+	last.Build += skipped
+	last.Shard += skipped
+	last.Replica += skipped
+}

@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// leader runs the catalog for one term.
+//
+// Commands apply in the order proposed, or the term ends. So the leader need
+// not wait for one before it decides the next: it decides by `ahead`, the
+// catalog as it will be. Only what has been applied is ever shown to anyone.
+type leader struct {
+	term    shard.Term
+	machine *machine
+
+	ahead *topology.View
+	last  *wire.LastIds
+	// unapplied holds the outcomes that are proposed, by request id.
+	unapplied map[uint64]*wire.AlterOutcome
+
+	// givenUp holds the nodes that an operator has given up in this term. They may be replaced though a shard has no other copy.
+	givenUp map[uint32]bool
+
+	roll    *roll
+	timers  timers
+	waiters []waiter
+	samples map[uint32]*sample // by build
+	// The version that placement last saw, and when.
+	plannedVersion uint64
+	plannedAt      time.Duration
+}
+
+// waiter is a request that goes on once something has happened. The host
+// bounds the open requests, and ends each at its deadline.
+type waiter struct {
+	request *shard.Request
+	ready   func() bool
+	then    func()
+}
+
+func (m *machine) Lead(term shard.Term) shard.Leader {
+	l := &leader{
+		term: term, machine: m, ahead: m.view, last: &wire.LastIds{},
+		unapplied: map[uint64]*wire.AlterOutcome{}, givenUp: map[uint32]bool{}, roll: newRoll(term), samples: map[uint32]*sample{},
+	}
+	if m.last != nil {
+		l.last = m.last.CloneVT()
+	}
+	// The node knows more than the log in a cluster that has just been founded,
+	// and in one whose operator has given up on the log's newest entries.
+	newest := m.view
+	if view := term.View(); view.Version > newest.Version {
+		newest = view
+	}
+	eraBegins := shard.Era(term.Number()) > shard.Era(newest.Version)
+	if newest != m.view || eraBegins {
+		whole := newest.Whole()
+		lastIDs(l.last, whole)
+		if eraBegins {
+			whole.Version = shard.FirstTermOfEra(shard.Era(term.Number()))
+			skipIDs(l.last)
+		}
+		l.propose(&wire.CatalogChange{Delta: whole}, nil)
+	}
+	return l
+}
+
+func (l *leader) Report(*wire.Report) {}
+
+func (l *leader) Serve(r *shard.Request) {
+	switch op := r.GetCatalog().GetOp().(type) {
+	case *wire.CatalogRequest_Heartbeat:
+		l.heartbeat(r, op.Heartbeat)
+	case *wire.CatalogRequest_Join:
+		l.join(r, op.Join)
+	case *wire.CatalogRequest_GiveUp:
+		l.giveUp(r, op.GiveUp)
+	case *wire.CatalogRequest_Alter:
+		l.alter(r, op.Alter)
+	case *wire.CatalogRequest_Read:
+		l.confirm(r, func() { answer(r, &wire.CatalogReply{Delta: l.machine.since(op.Read.GetSince())}) })
+	case *wire.CatalogRequest_IndexStatus:
+		l.confirm(r, func() { l.indexStatus(r, op.IndexStatus) })
+	case *wire.CatalogRequest_Status:
+		l.await(r, l.roll.called, func() {
+			l.confirm(r, func() { answer(r, &wire.CatalogReply{Status: l.roll.heard.status(l.machine.view, true)}) })
+		})
+	default:
+		r.Fail(api.Errorf(api.Error_INVALID, "the catalog does not take this kind of request"))
+	}
+}
+
+// Foresee has nothing to tell, since the catalog is in memory.
+func (*leader) Foresee(*shard.Request) func(kv.Reader) { return nil }
+
+func (l *leader) Tick() {
+	l.timers.tick(l.term.Now())
+	l.roll.tick(l.ahead)
+	for _, step := range []func(*edit){l.tendNodes, l.heedGiveUps, l.tendMembers, l.rebalance, l.raiseFormat} {
+		l.change(step)
+	}
+	for _, t := range l.ahead.Tables() {
+		l.tendTable(t)
+	}
+	l.roll.poke(l.machine.view)
+
+	waiting := l.waiters
+	l.waiters = nil
+	for _, w := range waiting {
+		l.await(w.request, w.ready, w.then)
+	}
+}
+
+func (l *leader) edit() *edit { return newEdit(l.ahead, l.last) }
+
+// change logs what step changes, if anything.
+func (l *leader) change(step func(*edit)) {
+	e := l.edit()
+	if step(e); !e.empty() {
+		l.commit(e, nil)
+	}
+}
+
+// commit logs an edit, even an empty one. When applied is called, the edit and
+// all that it was decided by are durable.
+func (l *leader) commit(e *edit, applied func()) {
+	l.propose(&wire.CatalogChange{Delta: e.delta(), Outcomes: e.outcomes}, applied)
+}
+
+func (l *leader) propose(change *wire.CatalogChange, applied func()) {
+	change.Last = l.last
+	d := change.Delta
+	if d != nil {
+		l.ahead = l.ahead.Apply(d)
+	}
+	for _, o := range change.Outcomes {
+		l.unapplied[o.RequestId] = o
+	}
+	l.term.Propose(wire.Encode(change), func(any) {
+		for _, o := range change.Outcomes {
+			delete(l.unapplied, o.RequestId)
+		}
+		// News of nodes alone can wait for the next heartbeat.
+		if d != nil && len(d.Tables)+len(d.RemovedTables)+len(d.Shards) > 0 {
+			l.roll.announce(l.machine.view)
+		}
+		if applied != nil {
+			applied()
+		}
+	})
+}
+
+// await calls then once ready is true, unless the request is answered first.
+func (l *leader) await(r *shard.Request, ready func() bool, then func()) {
+	switch {
+	case r.Answered():
+	case ready():
+		then()
+	default:
+		l.waiters = append(l.waiters, waiter{r, ready, then})
+	}
+}
+
+// confirm calls then once the applied catalog is known to be current.
+func (l *leader) confirm(r *shard.Request, then func()) {
+	l.await(r, func() bool { return l.machine.view.Version > 0 }, func() { l.term.Confirm(then) })
+}
+
+func answer(r *shard.Request, reply *wire.CatalogReply) {
+	r.Reply(&wire.Reply{Result: &wire.Reply_Catalog{Catalog: reply}})
+}
+
+// timers measure for how long something has been so. A timer that is not read
+// in every tick starts again, so nothing has to cancel one.
+type timers struct {
+	now           time.Duration
+	running, read map[timer]time.Duration
+}
+
+type timer struct {
+	what string
+	id   uint64
+}
+
+func (t *timers) tick(now time.Duration) {
+	t.now, t.running, t.read = now, t.read, map[timer]time.Duration{}
+}
+
+func (t *timers) elapsed(what string, id uint64) time.Duration {
+	start, ok := t.running[timer{what, id}]
+	if !ok {
+		start = t.now
+	}
+	t.read[timer{what, id}] = start
+	return t.now - start
+}
+
+func every[T any](all []T, holds func(T) bool) bool {
+	return !slices.ContainsFunc(all, func(one T) bool { return !holds(one) })
+}

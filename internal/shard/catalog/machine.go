@@ -1,0 +1,224 @@
+// Package catalog is the shard that knows the cluster's nodes, tables, indexes
+// and shards, and that acts on what the nodes report: it takes builds through
+// their states, and moves replicas as package placement advises.
+//
+// The replicated state is only a versioned set of objects. The leader makes
+// every decision, and logs the objects that result. What it decides by is
+// either in those objects or is reported again by the nodes, so a new leader
+// carries on from wherever the last one stopped.
+//
+// Nodes route by their own copies, so reads and writes never wait for it.
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Options are the catalog's settings. Zero values stand for the defaults.
+type Options struct {
+	// AwayAfter is how long a node may be silent before its replicas are
+	// rebuilt elsewhere.
+	AwayAfter time.Duration
+}
+
+// DefaultAwayAfter is long enough for a machine to reboot.
+const DefaultAwayAfter = 5 * time.Minute
+
+const (
+	// maxTouches bounds the memory of recent changes. A node that is further
+	// behind gets the whole catalog.
+	maxTouches = 1 << 14
+	// maxOutcomes is how many of the latest alterations can be told from repeats.
+	maxOutcomes = 1 << 12
+)
+
+// A key in the space is one of these, then an id or an outcome's slot.
+const (
+	outcomeKey = 'a'
+	apiKeyKey  = 'k'
+	nodeKey    = 'n'
+	shardKey   = 's'
+	tableKey   = 't'
+)
+
+type machine struct {
+	options Options
+	space   kv.Space
+	view    *topology.View
+	last    *wire.LastIds
+
+	// The space keeps outcomes in a ring, of which recorded is the next slot.
+	outcomes map[uint64]*wire.AlterOutcome
+	recorded uint64
+
+	// touches lists, oldest first, every object changed after version horizon.
+	touches []touch
+	horizon uint64
+	// deltas caches the answers of since, for most nodes ask the same.
+	deltas map[uint64]*api.Delta
+}
+
+type touch struct {
+	version uint64
+	kind    byte
+	id      uint32
+}
+
+// Open returns the catalog's state machine.
+func Open(space kv.Space, state []byte, options Options) shard.Machine {
+	options.AwayAfter = max(cmp.Or(options.AwayAfter, DefaultAwayAfter), downAfter)
+	saved := decode[wire.CatalogState](state)
+	m := &machine{
+		options: options, space: space, last: saved.Last, recorded: saved.Outcomes, horizon: saved.Version,
+		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{},
+	}
+	whole := &api.Delta{Cluster: saved.Cluster, Version: saved.Version, Format: saved.Format}
+	space.Scan([]byte{outcomeKey}, nil, false, func(key, value []byte) bool {
+		switch key[0] {
+		case outcomeKey:
+			o := decode[wire.AlterOutcome](value)
+			m.outcomes[o.RequestId] = o
+		case apiKeyKey:
+			whole.ApiKeys = append(whole.ApiKeys, decode[api.APIKey](value))
+		case nodeKey:
+			whole.Nodes = append(whole.Nodes, decode[api.Node](value))
+		case shardKey:
+			whole.Shards = append(whole.Shards, decode[api.Shard](value))
+		case tableKey:
+			whole.Tables = append(whole.Tables, decode[api.Table](value))
+		}
+		return true
+	})
+	m.view = new(topology.View).Apply(whole)
+	return m
+}
+
+func (m *machine) Begin(uint64) {}
+
+func (m *machine) Follow(shard.Env, *shard.Request) bool { return false }
+
+func (m *machine) State() []byte {
+	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded, Format: m.view.Format})
+}
+
+func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
+
+func (m *machine) Apply(command []byte) any {
+	change := decode[wire.CatalogChange](command)
+	m.last = change.Last
+	for _, o := range change.Outcomes {
+		slot := key(outcomeKey, uint32(m.recorded%maxOutcomes))
+		delete(m.outcomes, decode[wire.AlterOutcome](m.space.Get(slot)).RequestId)
+		m.space.Set(slot, wire.Encode(o))
+		m.outcomes[o.RequestId] = o
+		m.recorded++
+	}
+	if d := change.Delta; d != nil {
+		m.applyDelta(d)
+	}
+	return nil
+}
+
+func (m *machine) applyDelta(d *api.Delta) {
+	if d.Since == 0 {
+		m.space.DeleteRange([]byte{apiKeyKey}, []byte{tableKey + 1})
+		m.horizon = d.Version
+	} else if d.Since != m.view.Version {
+		panic(fmt.Sprintf("catalog: a change to version %d was logged after version %d", d.Since, m.view.Version))
+	}
+	m.view = m.view.Apply(d)
+	store(m, nodeKey, d.Nodes, d.RemovedNodes)
+	store(m, tableKey, d.Tables, d.RemovedTables)
+	store(m, shardKey, d.Shards, d.RemovedShards)
+	store(m, apiKeyKey, d.ApiKeys, d.RemovedApiKeys)
+	if len(m.touches) > maxTouches {
+		cut := len(m.touches) - maxTouches/2
+		m.horizon = max(m.horizon, m.touches[cut-1].version)
+		m.touches = slices.Clone(m.touches[cut:])
+	}
+	clear(m.deltas)
+}
+
+func store[T object[T]](m *machine, kind byte, changed []T, removed []uint32) {
+	for _, o := range changed {
+		m.space.Set(key(kind, o.GetId()), wire.Encode(o))
+		m.touches = append(m.touches, touch{m.view.Version, kind, o.GetId()})
+	}
+	for _, id := range removed {
+		m.space.Delete(key(kind, id))
+		m.touches = append(m.touches, touch{m.view.Version, kind, id})
+	}
+}
+
+// since returns what has changed after a version. It must not be modified.
+func (m *machine) since(version uint64) *api.Delta {
+	if version < m.horizon {
+		version = 0
+	}
+	version = min(version, m.view.Version)
+	if m.deltas[version] == nil {
+		m.deltas[version] = m.collect(version)
+	}
+	return m.deltas[version]
+}
+
+func (m *machine) collect(version uint64) *api.Delta {
+	if version == 0 {
+		return m.view.Whole()
+	}
+	ids := map[byte][]uint32{}
+	first := sort.Search(len(m.touches), func(i int) bool { return m.touches[i].version > version })
+	for _, t := range m.touches[first:] {
+		ids[t.kind] = append(ids[t.kind], t.id)
+	}
+	d := &api.Delta{Cluster: m.view.Cluster, Since: version, Version: m.view.Version, Format: m.view.Format}
+	d.Nodes, d.RemovedNodes = resolve(ids[nodeKey], m.view.Node)
+	d.Tables, d.RemovedTables = resolve(ids[tableKey], m.view.Table)
+	d.Shards, d.RemovedShards = resolve(ids[shardKey], m.view.Shard)
+	d.ApiKeys, d.RemovedApiKeys = resolve(ids[apiKeyKey], m.view.APIKey)
+	return d
+}
+
+// resolve parts ids into the objects that exist, and the ids of those that do not.
+func resolve[T any](ids []uint32, find func(uint32) *T) (found []*T, gone []uint32) {
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if o := find(id); o != nil {
+			found = append(found, o)
+		} else {
+			gone = append(gone, id)
+		}
+	}
+	return found, gone
+}
+
+func key(kind byte, id uint32) []byte { return binary.BigEndian.AppendUint32([]byte{kind}, id) }
+
+// object is a node, a table, a shard or an API key.
+type object[T any] interface {
+	wire.Message
+	GetId() uint32
+	CloneVT() T
+}
+
+// decode copies, since what it makes outlives the space's buffers.
+func decode[T any, P interface {
+	*T
+	wire.Decodable
+}](data []byte) P {
+	m := P(new(T))
+	wire.MustDecode(m, slices.Clone(data))
+	return m
+}

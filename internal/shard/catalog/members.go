@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog/placement"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// abandonAfter is how long a move may stay unsettled once its joiner has
+	// gone down or restarted. One that had already caught up settles sooner.
+	abandonAfter = 5 * time.Second
+	// Placement is consulted soon after a change, and now and then in any case.
+	planAfterChange = 100 * time.Millisecond
+	planInterval    = time.Second
+)
+
+// tendMembers ends the moves that the shards have finished, or never will.
+func (l *leader) tendMembers(e *edit) {
+	for _, s := range l.ahead.Shards() {
+		if len(s.Joining) == 0 && every(s.Members, func(m *api.Member) bool { return !m.Leaving }) {
+			continue
+		}
+		if _, report := l.roll.heard.leader(s); report != nil {
+			l.tendMove(e, s, report)
+		}
+	}
+}
+
+func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
+	settled := report.SettledVersion == s.Version
+	for _, m := range s.Members {
+		switch {
+		case m.Leaving && (settled || slices.Contains(report.Removed, m.Replica)):
+			next := e.shard(s.Id)
+			next.Members = slices.DeleteFunc(next.Members, func(other *api.Member) bool { return other.Replica == m.Replica })
+		case !slices.Contains(s.Joining, m.Replica):
+		// A shard with a leaving voter that no node can relieve never settles.
+		case settled || int(report.HealthyReplicas) >= len(s.Members):
+			e.shard(s.Id).Joining = nil
+		case l.lostJoiner(m):
+			// Placement then finds the shard a replica short, and adds one.
+			leave(e.shard(s.Id), m.Node)
+			l.term.Log().Warn("giving up on a new replica", "of", s.Id, "on", m.Node)
+		}
+	}
+}
+
+func (l *leader) lostJoiner(m *api.Member) bool {
+	well := l.roll.heard.up(m.Node) && l.roll.contact(m.Node).run == m.Run
+	return !well && l.timers.elapsed("joiner", m.Replica) >= abandonAfter
+}
+
+func leave(s *api.Shard, node uint32) {
+	for _, m := range s.Members {
+		if m.Node == node {
+			m.Leaving = true
+			s.Joining = slices.DeleteFunc(s.Joining, func(replica uint64) bool { return replica == m.Replica })
+		}
+	}
+}
+
+// rebalance starts the moves that placement advises.
+func (l *leader) rebalance(e *edit) {
+	pause := planInterval
+	if l.plannedVersion != l.ahead.Version {
+		pause = planAfterChange
+	}
+	if !l.roll.called() || l.term.Now()-l.plannedAt < pause {
+		return
+	}
+	l.plannedVersion, l.plannedAt = l.ahead.Version, l.term.Now()
+	for _, c := range l.plan().Changes() {
+		s := e.shard(c.Shard)
+		leave(s, c.Remove)
+		if c.Add != 0 {
+			m := l.newMember(e, c.Add)
+			s.Members, s.Joining = append(s.Members, m), append(s.Joining, m.Replica)
+		}
+		if c.Preferred != 0 {
+			s.PreferredLeader = c.Preferred
+		}
+	}
+}
+
+func (l *leader) newMember(e *edit, node uint32) *api.Member {
+	e.last.Replica++
+	return &api.Member{Replica: e.last.Replica, Node: node, Run: l.roll.contact(node).run}
+}
+
+// plan shows placement the cluster.
+func (l *leader) plan() *placement.Plan {
+	var nodes []placement.Node
+	for _, n := range l.ahead.Nodes() {
+		nodes = append(nodes, placement.Node{
+			ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id), Emptying: n.State != api.Node_ACTIVE, Gone: !current(n),
+			Full: l.roll.heard[n.Id].Disk.GetState() != api.Disk_OK,
+		})
+	}
+	var shards []placement.Shard
+	for _, s := range l.ahead.Shards() {
+		leader, report := l.roll.heard.leader(s)
+		p := placement.Shard{
+			ID: s.Id, Group: uint64(s.Table)<<32 | uint64(s.Build), Replicas: s.WantedReplicas(),
+			Preferred: s.PreferredLeader, Leader: leader, Healthy: int(report.GetHealthyReplicas()),
+		}
+		for _, m := range s.Members {
+			if m.Leaving {
+				p.Leaving = append(p.Leaving, m.Node)
+				continue
+			}
+			p.Staying = append(p.Staying, m.Node)
+			if slices.Contains(s.Joining, m.Replica) {
+				p.Joining = append(p.Joining, m.Node)
+			}
+		}
+		shards = append(shards, p)
+	}
+	return placement.New(nodes, shards)
+}
+
+// canPlace reports whether new shards of so many replicas can be given good places now.
+func (l *leader) canPlace(replicas int) bool {
+	known, up := 0, 0
+	for _, n := range l.ahead.Nodes() {
+		if n.State == api.Node_ACTIVE && l.roll.heard.up(n.Id) {
+			up++
+		}
+		if current(n) {
+			known++
+		}
+	}
+	// With a majority of its replicas up, a shard is as safe as any with a node down.
+	return l.roll.called() && up > min(known, replicas)/2
+}
+
+// createShards makes the shards of a table, or of a build if that is not zero,
+// and divides the hashes evenly among them. It needs canPlace.
+func (l *leader) createShards(e *edit, t *api.Table, build, count uint32) []*api.Range {
+	kind := api.Shard_BASE
+	if build != 0 {
+		kind = api.Shard_INDEX
+	}
+	var ranges []*api.Range
+	for i, placed := range l.plan().Place(e.last.Shard+1, int(count), t.WantedReplicas()) {
+		s := &api.Shard{Id: placed.ID, Kind: kind, Table: t.Id, Build: build, Replicas: t.Replicas, PreferredLeader: placed.Preferred, Version: e.version}
+		for _, node := range placed.Staying {
+			s.Members = append(s.Members, l.newMember(e, node))
+		}
+		// A group of two could not outlive the loss of either, so absent nodes make up the number.
+		for _, n := range l.ahead.Nodes() {
+			if len(s.Members) < t.WantedReplicas() && current(n) && !slices.Contains(placed.Staying, n.Id) {
+				s.Members = append(s.Members, l.newMember(e, n.Id))
+			}
+		}
+		s.Founders = s.Members
+		e.shards[s.Id] = s
+		start, _ := bits.Div64(uint64(i), 0, uint64(count))
+		ranges = append(ranges, &api.Range{Shard: s.Id, Start: start})
+	}
+	e.last.Shard += count
+	return ranges
+}

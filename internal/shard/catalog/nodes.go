@@ -1,0 +1,173 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func (l *leader) heartbeat(r *shard.Request, beat *wire.Heartbeat) {
+	reply := &wire.CatalogReply{}
+	// A store that has been forgotten is not listened to, but does get the news.
+	if n := l.ahead.Node(beat.Node); n != nil {
+		var fresh bool
+		fresh, reply.Resend = l.roll.hear(beat)
+		if fresh && beat.Moved != nil {
+			l.change(func(e *edit) { relocate(e, n, beat.Moved) })
+		}
+		l.roll.contact(n.Id).version = l.machine.view.Version
+	}
+	if beat.Version < l.machine.view.Version {
+		reply.Delta = l.machine.since(beat.Version)
+	}
+	answer(r, reply)
+}
+
+func relocate(e *edit, n, to *api.Node) {
+	if !topology.SameSettings(n, to) {
+		n = e.node(n.Id)
+		n.Address, n.HttpAddress, n.Zone, n.Founders = to.Address, to.HttpAddress, to.Zone, to.Founders
+		n.OldestFormat, n.NewestFormat = to.OldestFormat, to.NewestFormat
+	}
+}
+
+func (l *leader) join(r *shard.Request, join *wire.Join) {
+	e := l.edit()
+	id, err := l.admit(e, join)
+	if err != nil {
+		r.Fail(err)
+		return
+	}
+	l.commit(e, func() { answer(r, &wire.CatalogReply{Node: id, Delta: l.machine.since(0)}) })
+}
+
+// admit returns a store's node id, and makes the node if it is new.
+func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
+	n := join.Node
+	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
+		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
+	}
+	if err := version.Of(n).Check(l.ahead.Format); err != nil {
+		return 0, api.Errorf(api.Error_FORBIDDEN, "the cluster's %v", err)
+	}
+	for _, known := range l.ahead.Nodes() {
+		switch {
+		case known.Store != n.Store:
+		case !current(known):
+			return 0, api.Errorf(api.Error_FORBIDDEN, "this folder's store has been replaced by a newer one named %q; start the node on an empty folder", known.Name)
+		case known.Name != n.Name:
+			return 0, api.Errorf(api.Error_FORBIDDEN, "this folder belongs to node %q; use that name, or an empty folder", known.Name)
+		default:
+			return known.Id, nil
+		}
+	}
+	if old := nodeNamed(l.ahead, n.Name); old != nil {
+		if old.Address == n.Address {
+			delete(l.roll.heard, old.Id) // It is down, and `status` need not wait to say so.
+		}
+		if err := l.mayReplace(old); err != nil {
+			return 0, err
+		}
+		e.node(old.Id).State = api.Node_REPLACED
+		l.term.Log().Warn("node has come back with a new store; rebuilding its replicas", "name", n.Name)
+	}
+	e.last.Node++
+	id := e.last.Node
+	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founders: n.Founders, Version: e.version}
+	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
+	l.roll.admit(id, join.Run)
+	return id, nil
+}
+
+// mayReplace makes a new store wait while the old one of its name may be running, or is needed. An empty data
+// directory may only be a volume that is not mounted, and replicas that were put there would vanish with it.
+func (l *leader) mayReplace(old *api.Node) *api.Error {
+	if l.roll.silence(old.Id) < downAfter {
+		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
+	}
+	for _, s := range l.ahead.Shards() {
+		held := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == old.Id && !m.GivenUp })
+		if leader, _ := l.roll.heard.leader(s); held && leader == 0 && !l.givenUp[old.Id] {
+			return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d cannot serve without the one that node %q had; "+
+				"check that its volume is mounted, or see `ledgerline status`", s.Id, old.Name)
+		}
+	}
+	return nil
+}
+
+func nodeNamed(view *topology.View, name string) *api.Node {
+	for _, n := range view.Nodes() {
+		if n.Name == name && current(n) {
+			return n
+		}
+	}
+	return nil
+}
+
+// drain starts to empty a node, or stops.
+func (l *leader) drain(e *edit, name string, start bool) *api.Error {
+	n := nodeNamed(l.ahead, name)
+	if n == nil {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no node named %q", name)
+	}
+	if start == (n.State == api.Node_DRAINING) {
+		return nil
+	}
+	if !start {
+		e.node(n.Id).State = api.Node_ACTIVE
+		return nil
+	}
+	others := 0
+	for _, other := range l.ahead.Nodes() {
+		if other != n && other.State == api.Node_ACTIVE {
+			others++
+		}
+	}
+	if wanted := l.ahead.MostReplicas(); others < wanted {
+		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, wanted)
+	}
+	e.node(n.Id).State = api.Node_DRAINING
+	return nil
+}
+
+// tendNodes notes who has gone away or come back, and forgets replaced stores.
+func (l *leader) tendNodes(e *edit) {
+	for _, n := range l.ahead.Nodes() {
+		switch {
+		case n.State == api.Node_ACTIVE && l.roll.silence(n.Id) >= l.machine.options.AwayAfter:
+			e.node(n.Id).State = api.Node_AWAY
+			l.term.Log().Warn("node is away; rebuilding its replicas elsewhere", "name", n.Name)
+		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):
+			e.node(n.Id).State = api.Node_ACTIVE
+			l.term.Log().Info("node is back", "name", n.Name)
+		case n.State != api.Node_REPLACED:
+		case l.hasReturned(n):
+			e.node(nodeNamed(l.ahead, n.Name).Id).State = api.Node_REPLACED
+			e.node(n.Id).State = api.Node_ACTIVE
+			l.term.Log().Warn("node has come back with its earlier store", "name", n.Name)
+			return // The view does not show this yet, and another store of that name may have returned too.
+		case holdings(l.ahead)[n.Id] == 0:
+			e.nodes[n.Id] = nil
+		}
+	}
+}
+
+// hasReturned reports whether a replaced store is running, and the one that replaced it is not.
+func (l *leader) hasReturned(n *api.Node) bool {
+	return l.roll.heard.up(n.Id) && l.roll.silence(nodeNamed(l.ahead, n.Name).GetId()) >= downAfter && l.roll.silence(n.Id) < downAfter/2
+}
+
+// holdings counts each node's members.
+func holdings(view *topology.View) map[uint32]int {
+	count := map[uint32]int{}
+	for _, s := range view.Shards() {
+		for _, m := range s.Members {
+			count[m.Node]++
+		}
+	}
+	return count
+}

@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+const (
+	// healthyLagMs is the lag that the store promises while all is well.
+	healthyLagMs = 2000
+	// maxNamed keeps a problem to one line, however many nodes have it.
+	maxNamed = 5
+)
+
+// problems says what is wrong and what to do, worst first.
+func problems(view *topology.View, status *api.StatusReply) []string {
+	var all []string
+	if !status.CatalogUp {
+		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
+	}
+	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), diskProblems(status), nodeProblems(status), damageProblems(status), indexProblems(status))
+}
+
+// notes gives advice that needs no haste.
+func notes(view *topology.View) (all []string) {
+	if view.Provisional() {
+		all = append(all, "One node started this cluster by itself, and it has had no table yet. "+
+			"If that node has lost its disk, create none: start the other nodes, and it rejoins them.")
+	}
+	var founders []string
+	for _, n := range view.Nodes() {
+		if current(n) && view.Outgrew(n) {
+			founders = append(founders, n.Name)
+		}
+	}
+	return note(all, "The cluster has outgrown its founders. On empty disks, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
+}
+
+func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
+	nodes, up := 0, map[uint32]bool{}
+	for _, n := range status.Nodes {
+		up[n.Node.Id] = n.Up
+		if current(n.Node) {
+			nodes++
+		}
+	}
+	var leaderless, weak, awaited, missed []string
+	for _, s := range status.Shards {
+		switch id := fmt.Sprint(s.Shard.Id); {
+		case s.Leader == 0:
+			leaderless = append(leaderless, id)
+			awaited = addNames(awaited, view, s.WaitingFor)
+			missed = addNames(missed, view, missingMajority(s.Shard, up))
+		case int(s.HealthyReplicas) < min(nodes, s.Shard.WantedReplicas()):
+			weak = append(weak, id)
+		}
+	}
+	all = note(all, "No leader, and so no service, for %s.", "shard", leaderless)
+	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. "+giveUpAdvice(awaited), "node", awaited)
+	all = note(all, "Some shards have no majority without %s. "+giveUpAdvice(missed), "node", missed)
+	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
+}
+
+// missingMajority returns a shard's nodes that are down, if the others are too few to serve.
+func missingMajority(s *api.Shard, up map[uint32]bool) (down []uint32) {
+	voters := 0
+	for _, m := range s.Members {
+		if m.GivenUp || slices.Contains(s.Joining, m.Replica) {
+			continue
+		}
+		voters++
+		if !up[m.Node] {
+			down = append(down, m.Node)
+		}
+	}
+	if voters-len(down) > voters/2 {
+		return nil
+	}
+	return down
+}
+
+func addNames(names []string, view *topology.View, nodes []uint32) []string {
+	for _, node := range nodes {
+		if n := view.Node(node); n != nil && !slices.Contains(names, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func giveUpAdvice(names []string) string {
+	command := "ledgerline give-up " + strings.Join(names, " ") + " --accept-data-loss"
+	return "Start what is missing, on its own disk. If that is lost for good, `" + strings.ReplaceAll(command, "%", "%%") +
+		"` goes on with the copies that are left, at the risk of losing acknowledged writes."
+}
+
+func consistencyProblems(view *topology.View, status *api.StatusReply) (all []string) {
+	var undecided, differing []string
+	for _, s := range status.Shards {
+		if s.Consistency.GetNoMajority() {
+			undecided = append(undecided, fmt.Sprint(s.Shard.Id))
+		}
+		for _, node := range s.Consistency.GetDiffering() {
+			differing = append(differing, fmt.Sprintf("of shard %d on %s", s.Shard.Id, cmp.Or(view.Node(node).GetName(), "a former node")))
+		}
+	}
+	all = note(all, "The replicas of %s differ, and no majority agrees, so none is rebuilt and answers may be wrong. "+
+		"Keep every disk, and see \"Replicas that differ\" in the operating guide.", "shard", undecided)
+	return note(all, "Found to differ from the majority, and being rebuilt and checked again: %s. Suspect the hardware.", "replica", differing)
+}
+
+func diskProblems(status *api.StatusReply) []string {
+	var full []string
+	for _, n := range status.Nodes {
+		if n.Disk.GetState() != api.Disk_OK {
+			full = append(full, n.Node.Name)
+		}
+	}
+	return note(nil, "Out of disk space: %s. Shards with a replica there refuse writes that add data, until there is room. "+
+		"Delete records, drop a table or an index, enlarge the disk, or add nodes.", "node", full)
+}
+
+func nodeProblems(status *api.StatusReply) (all []string) {
+	var down, away, gone, replaced []string
+	for _, n := range status.Nodes {
+		switch name, state := n.Node.Name, n.Node.State; {
+		case n.Up:
+		case state == api.Node_REPLACED:
+			replaced = append(replaced, name)
+		case state == api.Node_ACTIVE:
+			down = append(down, name)
+		case n.Replicas > 0:
+			away = append(away, name)
+		case state == api.Node_AWAY:
+			gone = append(gone, name)
+		}
+	}
+	all = note(all, "Down: %s. The replicas of a node that stays down are rebuilt elsewhere.", "node", down)
+	all = note(all, "Down for long: %s. Replicas are being rebuilt elsewhere, if there are nodes to take them.", "node", away)
+	all = note(all, "Down, with all replicas rebuilt elsewhere: %s. Drain a node that is not coming back.", "node", gone)
+	return note(all, "Rebuilding the replicas that were on the lost disk of %s.", "node", replaced)
+}
+
+func indexProblems(status *api.StatusReply) (all []string) {
+	for _, s := range status.Indexes {
+		switch x, name := s.Index, s.Table+"/"+s.Index.Name; {
+		case x.State == api.Index_FAILED:
+			all = append(all, fmt.Sprintf("Index %s has failed: %s.", name, x.Failure))
+		case x.State == api.Index_BUILDING && x.Rebuild:
+			all = append(all, fmt.Sprintf("Index %s fell too far behind, and refuses queries until it is rebuilt (%.0f%% done).", name, 100*s.Progress))
+		case x.State != api.Index_READY:
+		case s.LagMs == nil:
+			all = append(all, fmt.Sprintf("Index %s does not know how far behind it is: one of its shards, or of its table's, is not answering.", name))
+		case *s.LagMs > healthyLagMs:
+			all = append(all, fmt.Sprintf("Index %s is %.1f s behind its table. Look for a node that is down or overloaded.", name, float64(*s.LagMs)/1000))
+		}
+	}
+	return all
+}
+
+// note adds a problem about some things, if there are any.
+func note(all []string, format, noun string, names []string) []string {
+	if len(names) == 0 {
+		return all
+	}
+	return append(all, fmt.Sprintf(format, listOf(noun, names)))
+}
+
+// listOf names one or more things of a kind, and keeps it short.
+func listOf(noun string, names []string) string {
+	n := len(names)
+	if n == 1 {
+		return noun + " " + names[0]
+	}
+	if n > maxNamed {
+		names = append(names[:maxNamed:maxNamed], "...")
+	}
+	return fmt.Sprintf("%d %ss (%s)", n, noun, strings.Join(names, ", "))
+}

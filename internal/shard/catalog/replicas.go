@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// setReplicas only records the number. Placement then adds or removes replicas, one at a time.
+func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
+	if err := schema.CheckReplicas(c.GetReplicas()); err != nil {
+		return shard.AsError(err)
+	}
+	var t *api.Table // Nil stands for the catalog, whose shard has no table.
+	have := l.ahead.Shard(api.CatalogShard).WantedReplicas()
+	if c.Table != "" {
+		var err *api.Error
+		if t, err = findTable(l.ahead, c.Table); err != nil {
+			return err
+		}
+		have = t.WantedReplicas()
+	}
+	if int(c.Replicas) == have {
+		return nil
+	}
+	if err := checkRoom(l.ahead, c.Replicas); err != nil {
+		return err
+	}
+	if t != nil {
+		wanted := l.layoutOf(t)
+		wanted.replicas = int(c.Replicas)
+		if err := l.checkCapacity(t.Id, wanted); err != nil && wanted.replicas > have {
+			return err
+		}
+		e.table(t.Id).Replicas = c.Replicas
+	}
+	for _, s := range l.ahead.Shards() {
+		if s.Table == t.GetId() {
+			e.shard(s.Id).Replicas = c.Replicas
+		}
+	}
+	return nil
+}
+
+// checkRoom refuses five replicas where there are not five nodes: who asks for them must get them.
+// Three are never refused, so that a cluster can grow from one node.
+func checkRoom(view *topology.View, replicas uint32) *api.Error {
+	if active := activeNodes(view); replicas > api.DefaultReplicas && active < int(replicas) {
+		return api.Errorf(api.Error_INVALID, "%d replicas need as many active nodes, and there are %d; add nodes first", replicas, active)
+	}
+	return nil
+}
+
+func activeNodes(view *topology.View) (count int) {
+	for _, n := range view.Nodes() {
+		if n.State == api.Node_ACTIVE {
+			count++
+		}
+	}
+	return count
+}

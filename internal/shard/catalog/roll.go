@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// downAfter is the silence after which a node is down: three heartbeats.
+	downAfter = 3500 * time.Millisecond
+	// rollCall is how long a new leader waits to hear from every node.
+	rollCall = 2 * time.Second
+	// pokesPerTick bounds the heartbeats that a change of the catalog brings on.
+	pokesPerTick = 64
+)
+
+// Heard is what a node that is up has said of itself.
+type Heard struct {
+	Replicas int
+	// By shard id.
+	Reports []*wire.Report
+	Traffic *api.Traffic
+	Disk    *api.Disk
+	Damage  *api.Damage
+	// MemoryBytes is 0 if the node does not say how large it is.
+	MemoryBytes, Lanes int
+}
+
+// census is what has been heard from the nodes that are up, by node id.
+type census map[uint32]Heard
+
+func (c census) up(node uint32) bool {
+	_, ok := c[node]
+	return ok
+}
+
+func (h Heard) find(shard uint32) (int, bool) {
+	return slices.BinarySearchFunc(h.Reports, shard, func(r *wire.Report, id uint32) int { return cmp.Compare(r.Shard, id) })
+}
+
+// report returns what one node says of a shard, or nil.
+func (c census) report(node, shard uint32) *wire.Report {
+	if i, ok := c[node].find(shard); ok {
+		return c[node].Reports[i]
+	}
+	return nil
+}
+
+// leader returns the node that leads a shard and its report, or 0 and nil.
+func (c census) leader(s *api.Shard) (node uint32, report *wire.Report) {
+	for _, m := range s.GetMembers() {
+		if r := c.report(m.Node, s.Id); r.GetTerm() > report.GetTerm() {
+			node, report = m.Node, r
+		}
+	}
+	return node, report
+}
+
+// reports returns the leaders' reports for some ranges, with nil for those
+// that have no leader.
+func (c census) reports(view *topology.View, ranges []*api.Range) []*wire.Report {
+	reports := make([]*wire.Report, len(ranges))
+	for i, r := range ranges {
+		_, reports[i] = c.leader(view.Shard(r.Shard))
+	}
+	return reports
+}
+
+// roll is a leader's dealings with the nodes' agents. It starts empty in each
+// term, so no node is taken for dead because an earlier leader was.
+type roll struct {
+	env      shard.Env
+	heard    census
+	contacts map[uint32]*contact
+	started  time.Duration
+	complete bool
+	// unpoked is the nodes yet to be told of the latest news, each once.
+	unpoked []uint32
+}
+
+type contact struct {
+	// at is when the node was last heard, or else first looked for.
+	at time.Duration
+	// Runs have no order, so a late heartbeat is known only by its run's name.
+	run, formerRun uint64
+	sequence       uint64
+	// version is the newest catalog that it has been sent, held the newest that it
+	// says it has, and saved the newest that it would start with.
+	version, held, saved uint64
+	queued               bool
+}
+
+func newRoll(env shard.Env) *roll {
+	r := &roll{env: env, heard: census{}, contacts: map[uint32]*contact{}, started: env.Now()}
+	r.announce(env.View())
+	return r
+}
+
+func (r *roll) contact(node uint32) *contact {
+	if r.contacts[node] == nil {
+		r.contacts[node] = &contact{at: r.env.Now()}
+	}
+	return r.contacts[node]
+}
+
+func (r *roll) silence(node uint32) time.Duration { return r.env.Now() - r.contact(node).at }
+
+// called reports whether the nodes that are up have had time to say so.
+func (r *roll) called() bool { return r.complete }
+
+func (r *roll) tick(view *topology.View) {
+	maps.DeleteFunc(r.contacts, func(id uint32, _ *contact) bool { return view.Node(id) == nil })
+	maps.DeleteFunc(r.heard, func(id uint32, _ Heard) bool { return view.Node(id) == nil || r.silence(id) >= downAfter })
+	r.complete = r.complete || r.env.Now()-r.started >= rollCall ||
+		every(view.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE || r.heard.up(n.Id) })
+}
+
+// current reports whether a node is the store that its name stands for.
+func current(n *api.Node) bool { return n != nil && n.State != api.Node_REPLACED }
+
+// admit counts a node as up from the moment that it joins.
+func (r *roll) admit(node uint32, run uint64) {
+	r.contact(node).run = run
+	r.heard[node] = Heard{}
+}
+
+// hear takes in a heartbeat. It is fresh unless it is a repeat, is late, or
+// follows one that was missed; then the node must resend everything.
+func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
+	c := r.contact(beat.Node)
+	sameRun := beat.Run == c.run
+	switch {
+	case sameRun && beat.Sequence <= c.sequence:
+		return false, !r.heard.up(beat.Node)
+	case !sameRun && beat.Run == c.formerRun && r.heard.up(beat.Node):
+		return false, true
+	case !beat.Whole && (!sameRun || beat.Sequence != c.sequence+1 || !r.heard.up(beat.Node)):
+		return false, true
+	}
+	if !sameRun {
+		c.formerRun, c.run = c.run, beat.Run
+	}
+	c.at, c.sequence, c.held = r.env.Now(), beat.Sequence, beat.Version
+	c.saved = beat.SavedVersion
+
+	h := Heard{Replicas: int(beat.Replicas), Traffic: beat.Traffic, Damage: beat.Damage, Disk: beat.Disk, MemoryBytes: int(beat.MemoryBytes), Lanes: int(beat.Lanes)}
+	if !beat.Whole {
+		h.Reports = r.heard[beat.Node].Reports
+	}
+	for _, report := range beat.Reports {
+		if i, ok := h.find(report.Shard); ok {
+			h.Reports[i] = report
+		} else {
+			h.Reports = slices.Insert(h.Reports, i, report)
+		}
+	}
+	for _, id := range beat.Ended {
+		if i, ok := h.find(id); ok {
+			h.Reports = slices.Delete(h.Reports, i, i+1)
+		}
+	}
+	r.heard[beat.Node] = h
+	return true, false
+}
+
+// allHave reports whether every node that is up has a version of the catalog.
+func (r *roll) allHave(version uint64) bool {
+	for node := range r.heard {
+		if r.contacts[node].held < version {
+			return false
+		}
+	}
+	return r.complete
+}
+
+// announce has every node poked soon.
+func (r *roll) announce(view *topology.View) {
+	for _, n := range view.Nodes() {
+		if c := r.contact(n.Id); !c.queued && current(n) {
+			c.queued = true
+			r.unpoked = append(r.unpoked, n.Id)
+		}
+	}
+}
+
+// poke asks the next few nodes for a heartbeat. A lost poke costs one interval.
+func (r *roll) poke(view *topology.View) {
+	for sent := 0; sent < pokesPerTick && len(r.unpoked) > 0; r.unpoked = r.unpoked[1:] {
+		node := r.unpoked[0]
+		c := r.contact(node)
+		if c.queued = false; c.version >= view.Version {
+			continue
+		}
+		poke := &wire.CatalogRequest{Op: &wire.CatalogRequest_Poke{Poke: view.Version}}
+		r.env.Tell(shard.Address{Node: node}, &wire.Request{Op: &wire.Request_Catalog{Catalog: poke}})
+		sent++
+	}
+}

@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// Records are placed by hash, so a few shards speak for all.
+	sampledShards = 8
+	sampleTimeout = 2 * time.Second
+	// minFrozenEntries is the size below which a value is not worth the wider
+	// queries, whatever its share.
+	minFrozenEntries = 100_000
+)
+
+// sample estimates the entries that some base shards will give a new index.
+type sample struct {
+	pending, answered int
+	entries           float64
+	byValue           map[string]float64
+}
+
+// sample returns a build's sample, which it starts if need be. A shard that
+// fails is left out: hot values are also found once the index is running.
+func (l *leader) sample(t *api.Table, x *api.Index) *sample {
+	if s := l.samples[x.Build]; s != nil {
+		return s
+	}
+	s := &sample{byValue: map[string]float64{}}
+	l.samples[x.Build] = s
+	if x.Definition.Unique || x.Definition.NoSpreading {
+		return s
+	}
+	s.pending = min(len(t.Ranges), sampledShards)
+	for _, r := range t.Ranges[:s.pending] {
+		request := &wire.Request{Op: &wire.Request_Sample{Sample: &wire.Sample{Definition: x.Definition}}}
+		l.term.Call(r.Shard, request, sampleTimeout, func(reply *wire.Reply) { s.add(reply.GetSample()) })
+	}
+	return s
+}
+
+func (s *sample) add(reply *wire.SampleReply) {
+	s.pending--
+	if reply.GetSampled() == 0 {
+		return
+	}
+	s.answered++
+	scale := float64(reply.Rows) / float64(reply.Sampled)
+	s.entries += scale * float64(reply.Entries)
+	for i, value := range reply.Values {
+		s.byValue[string(value)] += scale * float64(reply.Counts[i])
+	}
+}
+
+// spreads picks the values that would fill two index shards or more, and makes
+// each wide enough that a bucket is half of a shard's fair share.
+func (s *sample) spreads(baseShards int, indexShards uint32) []*api.Spread {
+	widths := map[string]uint32{}
+	for value, entries := range s.byValue {
+		shardsFilled := entries / s.entries * float64(indexShards)
+		if shardsFilled >= 2 && entries*float64(baseShards)/float64(s.answered) >= minFrozenEntries {
+			widths[value] = min(uint32(math.Ceil(2*shardsFilled)), indexShards)
+		}
+	}
+	return byValue(widths)
+}
+
+// spreads returns each spread value of a build at its widest.
+func spreads(x *api.Index, reports []*wire.Report) []*api.Spread {
+	widths := map[string]uint32{}
+	widen := func(spreads []*api.Spread) {
+		for _, s := range spreads {
+			widths[string(s.Value)] = max(widths[string(s.Value)], s.Width)
+		}
+	}
+	widen(x.Frozen)
+	for _, r := range reports {
+		widen(r.GetIndex().GetSpreads())
+	}
+	return byValue(widths)
+}
+
+func byValue(widths map[string]uint32) (spreads []*api.Spread) {
+	for _, value := range slices.Sorted(maps.Keys(widths)) {
+		spreads = append(spreads, &api.Spread{Value: []byte(value), Width: widths[value]})
+	}
+	return spreads
+}
+
+// declareSpread passes an operator's spread to the value's first bucket, which
+// keeps it. Spreads only widen, so a repeat does no harm.
+func (l *leader) declareSpread(r *shard.Request, declared *api.DeclareSpread) {
+	x, spread, err := l.checkSpread(declared)
+	if err != nil {
+		r.Fail(err)
+		return
+	}
+	r.Proposed = true
+	request := &wire.Request{Op: &wire.Request_Spread{Spread: spread}}
+	l.term.Call(schema.BucketShard(x.Ranges, spread.Value, 0), request, r.Deadline-l.term.Now(), func(reply *wire.Reply) {
+		switch code := reply.Error.GetCode(); {
+		case reply.Error == nil:
+			answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}})
+		case code == api.Error_SHARD_GONE || code == api.Error_NOT_LEADER:
+			// The caller would take these to be about the catalog.
+			r.Fail(api.Errorf(api.Error_UNAVAILABLE, "index %q is changing; try again", x.Name))
+		default:
+			r.Fail(reply.Error)
+		}
+	})
+}
+
+func (l *leader) checkSpread(declared *api.DeclareSpread) (*api.Index, *api.Spread, *api.Error) {
+	t, x, refusal := findIndex(l.machine.view, declared.Name)
+	switch {
+	case refusal != nil:
+		return nil, nil, refusal
+	case x.Definition.Unique:
+		return nil, nil, api.Errorf(api.Error_INVALID, "index %q is unique, and unique values are never spread", x.Name)
+	case declared.Width < 1 || declared.Width > x.Definition.Shards:
+		return nil, nil, api.Errorf(api.Error_INVALID, "the width must be from 1 to %d, the number of shards of index %q", x.Definition.Shards, x.Name)
+	case !active(x):
+		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q has no shards yet; try again in a moment", x.Name)
+	}
+	value, err := schema.NewIndex(t, x.Definition).Value(declared.Match)
+	if err != nil {
+		return nil, nil, shard.AsError(err)
+	}
+	return x, &api.Spread{Value: value, Width: declared.Width}, nil
+}

@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Status describes a cluster by what its nodes say, keyed by node id. Those
+// that say nothing are down. A node uses it while the catalog cannot answer.
+func Status(view *topology.View, catalogUp bool, heard map[uint32]Heard) *api.StatusReply {
+	return census(heard).status(view, catalogUp)
+}
+
+func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
+	status := &api.StatusReply{Cluster: view.Cluster, CatalogUp: catalogUp, Format: view.Format}
+	leaders := map[uint32]uint32{}
+	for _, s := range view.Shards() {
+		leader, report := c.leader(s)
+		leaders[leader]++
+		var awaited []uint32
+		for _, m := range s.Members {
+			awaited = append(awaited, c.report(m.Node, s.Id).GetWaitingFor()...)
+		}
+		slices.Sort(awaited)
+		status.Shards = append(status.Shards, &api.ShardStatus{
+			Shard: s, Leader: leader, HealthyReplicas: report.GetHealthyReplicas(), WaitingFor: slices.Compact(awaited),
+			Consistency: report.GetConsistency(),
+		})
+	}
+	held := holdings(view)
+	for _, n := range view.Nodes() {
+		// A node's own count also has the replicas that it has yet to delete.
+		replicas := max(held[n.Id], c[n.Id].Replicas)
+		status.Nodes = append(status.Nodes, &api.NodeStatus{
+			Node: n, Up: c.up(n.Id), Replicas: uint32(replicas), Leaders: leaders[n.Id], Traffic: c[n.Id].Traffic,
+			Damage: c[n.Id].Damage, Disk: c[n.Id].Disk,
+		})
+	}
+	for _, t := range view.Tables() {
+		for _, x := range t.Indexes {
+			if !t.Dropping && topology.IndexNamed(t, x.Name) == x {
+				status.Indexes = append(status.Indexes, c.indexStatus(view, t, x))
+			}
+		}
+	}
+	status.Problems = append(problems(view, status), c.dropProblems(view)...)
+	status.Notes = slices.Concat(notes(view), damageNotes(status), formatNotes(view))
+	return status
+}
+
+func (l *leader) indexStatus(r *shard.Request, name *api.IndexName) {
+	t, x, err := findIndex(l.machine.view, name)
+	if err != nil {
+		r.Fail(err)
+		return
+	}
+	answer(r, &wire.CatalogReply{IndexStatus: l.roll.heard.indexStatus(l.machine.view, t, x)})
+}
+
+func (c census) indexStatus(view *topology.View, t *api.Table, x *api.Index) *api.IndexStatusReply {
+	reports := c.reports(view, x.Ranges)
+	status := &api.IndexStatusReply{Table: t.Name, Index: x, Spreads: spreads(x, reports)}
+	lag, lagKnown := uint32(0), len(reports) > 0
+	for _, r := range reports {
+		index := r.GetIndex()
+		lag, lagKnown = max(lag, index.GetLagMs()), lagKnown && index != nil && index.LagMs != nil
+		status.Intents += index.GetIntents()
+		status.Changes = append(status.Changes, index.GetChanges())
+	}
+	if lagKnown {
+		status.LagMs = &lag
+	}
+	for _, r := range c.reports(view, t.Ranges) {
+		scanned, total := scanProgress(r.GetBase(), x)
+		status.RowsScanned += scanned
+		status.RowsTotal += total
+	}
+	if x.State == api.Index_READY {
+		status.Progress = 1
+	} else if status.RowsTotal > 0 {
+		// The last hundredth stands for catching up with the change logs.
+		status.Progress = 0.99 * float64(status.RowsScanned) / float64(status.RowsTotal)
+	}
+	return status
+}
+
+func scanProgress(base *wire.BaseReport, x *api.Index) (scanned, total uint64) {
+	if x.State == api.Index_READY {
+		return base.GetRows(), base.GetRows()
+	}
+	for _, scan := range base.GetScans() {
+		if scan.Build != x.Build {
+			continue
+		}
+		if scan.Done {
+			return scan.Rows, scan.Rows
+		}
+		scanned = scan.Rows
+	}
+	return scanned, max(scanned, base.GetRows())
+}

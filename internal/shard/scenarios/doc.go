@@ -1,0 +1,14 @@
+// Package scenarios holds the scripted tests of the protocol between base and
+// index shards. Each runs the real shards on a shardtest.Stage, orders one race
+// by hand, and is named for what must come of it. The simulation looks for
+// orders that nobody thought of; these pin down the ones that somebody did.
+//
+//	cast_test.go     the table, its indexes, and the words that the stories use
+//	unique_test.go   claims, and who owns a value (P2)
+//	writes_test.go   request ids, and their results (P1)
+//	feeds_test.go    changes, tokens, lag and back-pressure (P3, P5)
+//	leases_test.go   leave marks, and the fall-back on checking (P4)
+//	pages_test.go    paging and refills
+//	hot_test.go      spread values, shared pages and relays
+//	builds_test.go   backfills, rebuilds and repairs (P6)
+package scenarios

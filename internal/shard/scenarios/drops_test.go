@@ -1,0 +1,31 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// A hit is not confirmed, so a deposed leader answers it just as a follower does.
+func TestAReplicaThatNeverHearsOfTheDropFindsNoRecord(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	s.signUp("ann", "a@x").succeeds()
+	emails.shard().View = s.View()
+	emails.lookUp("a@x").shows("ann")
+	emails.becomes(api.Index_DROPPING)
+	s.Run(time.Second)
+	s.signUp("bob", "a@x").succeeds()
+	emails.lookUp("a@x").gets(api.Error_UNAVAILABLE)
+}
+
+// The first build may still be telling someone that the value is free.
+func TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing(t *testing.T) {
+	s, next, release := unscannedEmail(t)
+	release()
+	s.RunUntil(next.covered)
+	next.becomes(api.Index_RETIRING)
+	s.Run(time.Second)
+	s.signUp("bob", "b@x").gets(api.Error_INDEX_NOT_READY)
+}

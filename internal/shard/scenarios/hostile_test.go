@@ -1,0 +1,66 @@
+package scenarios
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+)
+
+func (s *story) forged(id string) string { return token.Encode(1, 1, s.home(id).ID, 1<<40) }
+
+func TestATokenFromTheFutureIsRefusedAtOnce(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	first, second := orders.list(s.forged("ann")), orders.list(s.open("bob", 1).token(), s.forged("ann"))
+	s.Run(moment)
+	s.expect(first.reply != nil && second.reply != nil, "they still wait")
+	first.gets(api.Error_INVALID)
+	second.gets(api.Error_INVALID)
+}
+
+func TestAnAnswerFromBeforeAQueryRefutesNoneOfItsTokens(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.Hold(sent(push))
+	held := s.Hold(answered(fetch))
+	future := orders.list(s.forged("ann")).waits(moment)
+	genuine := orders.list(s.open("ann", 1).token()).waits(moment)
+	held.Release()
+	future.gets(api.Error_INVALID)
+	genuine.shows("ann")
+}
+
+func TestOnlyAConfirmedLeaderRefutesAToken(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.Hold(func(step *shardtest.Step) bool {
+		return step.Kind == shardtest.Confirm && step.From == s.home("ann").ID
+	})
+	orders.list(s.forged("ann")).gets(api.Error_NOT_CURRENT)
+}
+
+func TestAFullPageFetchesLittleMoreThanItReturns(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	for i := range 40 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"body":%q`, i, strings.Repeat("x", 390_000)).succeedsAtOnce()
+	}
+	s.Run(time.Second)
+	fetched := 0
+	held := s.Hold(answered(check))
+	page := orders.query(&api.QueryRequest{Full: true})
+	for page.reply == nil {
+		s.Run(moment)
+		for _, step := range held.Steal() {
+			fetched += step.Reply.SizeVT()
+			step.Take()
+		}
+	}
+	page.shows(words("0 1 2 3 4 5")...)
+	s.expect(fetched < 3<<20, "%d bytes were fetched for one page", fetched)
+}

@@ -1,0 +1,261 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func (x build) spread(width uint32) *call {
+	match := doc(`"merchant":1`)
+	return x.submit(x.bucket(match, 0), &wire.Request{Op: &wire.Request_Spread{Spread: &api.Spread{Value: x.value(match), Width: width}}})
+}
+
+func fourShards() *api.IndexDefinition {
+	def := openOrders()
+	def.Shards = 4
+	return def
+}
+
+func (x build) spreads() []*api.Spread {
+	return x.bucket(doc(`"merchant":1`), 0).Report().Index.Spreads
+}
+
+// entries returns how many entries each of merchant 1's possible buckets has.
+func (x build) entries() (counts []int) {
+	for bucket := range x.Ranges {
+		counts = append(counts, x.bucket(doc(`"merchant":1`), bucket).Stored('e'))
+	}
+	return counts
+}
+
+func TestRowsStayInTheirBucketWhenAValueIsSpread(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	old := s.openMany(8)
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	ids := s.openMany(26)
+	counts := orders.entries()
+	s.expect(counts[0] > len(old) && slices.Min(counts) > 0, "the buckets have %v", counts)
+	orders.list().shows(ids...)
+
+	for _, id := range ids {
+		s.home(id).FailOver() // The new leader knows of no spread.
+		s.closeOrder(id).succeedsAtOnce()
+	}
+	s.Run(time.Second)
+	s.expect(slices.Max(orders.entries()) == 0, "the buckets still have %v", orders.entries())
+}
+
+func TestNoWriterUsesASpreadBeforeItIsLogged(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	first := orders.bucket(doc(`"merchant":1`), 0)
+	unlogged := s.Hold(commits(first))
+	orders.spread(4).waits(time.Second)
+	ids := s.openMany(8)
+	first.FailOver()
+	unlogged.Release()
+	orders.list().shows(ids...)
+}
+
+func TestASpreadValuesPageWaitsForEveryBucketAndReportsTheWorstLag(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	orders.spread(2).succeeds()
+	second := orders.bucket(doc(`"merchant":1`), 1)
+	s.Hold(of(second, changes))
+	s.Run(3 * time.Second)
+	s.expect(orders.list().lag() >= 3*time.Second, "lag hides the second bucket")
+	orders.list(s.open("ann", 1).token()).gets(api.Error_NOT_CURRENT)
+	second.Crash()
+	orders.list().gets(api.Error_UNAVAILABLE)
+}
+
+func TestOnlyAHotValueIsSpread(t *testing.T) {
+	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
+	orders := s.ready(fourShards())
+	spreads := orders.spreads
+	s.flood(100, 4*time.Second, func() {})
+	s.expect(len(spreads()) == 0, "a warm value was spread")
+
+	s.flood(300, 2*time.Second, func() {})
+	s.Run(time.Second)
+	s.expect(len(spreads()) == 0, "a burst that the shard took in its stride was spread")
+
+	s.flood(300, 4*time.Second, func() {})
+	s.expect(len(spreads()) == 1 && spreads()[0].Width == 4, "the spreads are %v", spreads())
+	s.expect(slices.Min(orders.entries()) > 0, "the buckets have %v", orders.entries())
+}
+
+func TestCatchingUpIsNotMistakenForHeat(t *testing.T) {
+	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
+	orders := s.ready(fourShards())
+	s.open("ann", 1).succeedsAtOnce()
+	held := s.Hold(changes)
+	s.flood(100, 5*time.Second, func() {})
+	held.Release()
+	s.Run(2 * time.Second)
+	s.expect(len(orders.spreads()) == 0, "the value was spread")
+}
+
+func TestAUniqueValueIsNeverSpread(t *testing.T) {
+	s, def := begin(t), unique("merchant")
+	def.Shards = 4
+	s.ready(def).spread(4).gets(api.Error_INVALID)
+}
+
+func TestAValueIsSpreadAtAnyRateThatItsShardCannotTake(t *testing.T) {
+	s := begin(t, func(s *story) { s.indexOptions.MaxChangesPerSecond, s.indexOptions.HotRate = 200, 1e6 })
+	orders := s.ready(fourShards())
+	s.flood(100, 3*time.Second, func() {})
+	s.expect(len(orders.spreads()) == 0, "a value was spread although its shard kept up")
+
+	s.flood(400, 5*time.Second, func() { s.expect(orders.list().lag() <= 2*time.Second, "lag passed 2 s") })
+	s.expect(len(orders.spreads()) == 1, "the value was not spread")
+	for _, w := range s.flood(400, time.Second, func() {}) {
+		w.succeeds()
+	}
+}
+
+func bucketRead(r *wire.Request) bool { return r.GetBucket() != nil }
+func relayed(r *wire.Request) bool    { return r.GetRelay() != nil }
+
+// spreadOverFour returns once the writers know.
+func spreadOverFour(t *testing.T) (*story, build) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	return s, orders
+}
+
+func TestABucketIsAskedForItsShareAndAgainIfItHasMoreOfThePage(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	var ids []string
+	for i := 0; len(ids) < 60; i++ {
+		if id := fmt.Sprint(i); s.hash(id)%4 == 2 {
+			s.open(id, i).succeeds()
+			ids = append(ids, id)
+		}
+	}
+	s.Run(moment)
+	var limits []uint32
+	s.Hold(func(step *shardtest.Step) bool {
+		if sent(bucketRead)(step) {
+			limits = append(limits, step.Request.GetBucket().Limit)
+		}
+		return false
+	})
+	orders.query(&api.QueryRequest{Limit: 50}).shows(ids[:50]...)
+	s.expect(slices.Equal(limits, []uint32{29, 29, 29, 50}), "the buckets were asked for %v rows", limits)
+}
+
+func TestIdenticalQueriesOfASpreadValueShareTheirReads(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	ids := s.openMany(8)
+	reads := s.Hold(sent(bucketRead))
+	var pages []*call
+	for range 100 {
+		pages = append(pages, orders.list())
+	}
+	other := orders.query(&api.QueryRequest{Limit: 2})
+	s.Run(moment)
+	s.expect(reads.Count() == 3*3, "%d reads: the first query, the other 99 and the odd one should each make three", reads.Count())
+	reads.Release()
+	other.shows(ids[:2]...)
+	for _, page := range pages {
+		page.shows(ids...)
+	}
+}
+
+func TestALoneCallerDoesNotWaitForOthersToShareWith(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	began := s.Now()
+	for range 10 {
+		orders.list().succeeds()
+	}
+	s.expect(s.Now()-began < time.Millisecond, "ten pages took %v", s.Now()-began)
+}
+
+func TestAQueryDoesNotShareAPageThatWasBegunBeforeItCame(t *testing.T) {
+	for bucket, slow := range []steps{answered(bucketRead), answered(relayed)} {
+		t.Run(fmt.Sprint("at bucket ", bucket), func(t *testing.T) {
+			s, orders := spreadOverFour(t)
+			ids, at := s.openMany(8), orders.bucket(doc(`"merchant":1`), bucket)
+			s.Run(moment)
+			held := s.Hold(slow)
+			before := orders.queryAt(at, &api.QueryRequest{})
+			held.Await()
+			s.closeOrder("a").succeeds()
+			after := orders.queryAt(at, &api.QueryRequest{})
+			held.Release()
+			before.shows(ids...)
+			after.shows(ids[1:]...)
+		})
+	}
+}
+
+func TestAMuchReadValueHasRelaysForAsLongAsThatLasts(t *testing.T) {
+	s := begin(t, func(s *story) { s.indexOptions.HotReads = 1000 })
+	orders := s.ready(fourShards())
+	ids, relay := s.openMany(3), orders.bucket(doc(`"merchant":1`), 1)
+	read := func(at *shardtest.Shard, perSecond int) (relays uint32) {
+		var last *call
+		for end := s.Now() + 2*time.Second; s.Now() < end; s.Run(moment) {
+			for range perSecond / 100 {
+				last = orders.queryAt(at, &api.QueryRequest{})
+			}
+		}
+		return last.shows(ids...).reply.GetQuery().Relays
+	}
+	s.expect(read(nil, 800) == 0, "a warm value has relays")
+	s.expect(read(nil, 1200) == 3, "a much-read value has too few relays")
+	s.expect(read(relay, 800) == 2, "the queries that a relay stands for are not counted")
+	s.expect(read(relay, 300) == 0, "a value that has cooled still has relays")
+}
+
+func TestARelayNeedsNoLeader(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	s.openMany(2)
+	relay := orders.bucket(doc(`"merchant":1`), 1).Depose()
+	orders.queryAt(relay, &api.QueryRequest{}).shows("a", "b")
+	s.Hold(changes)
+	s.closeOrder("a").succeeds()
+	orders.queryAt(relay, &api.QueryRequest{}).shows("b")
+
+	relay = orders.bucket(doc(`"merchant":1`), 1)
+	relay.Crash()
+	orders.queryAt(relay, &api.QueryRequest{}).shows("b")
+}
+
+func TestACrowdSharesThePagesOfAValueThatIsNotSpread(t *testing.T) {
+	def := openOrders()
+	def.CheckOnRead = true
+	s, orders := twoOrders(t, def)
+	checks := s.Hold(sent(check))
+	var pages []*call
+	for range 1000 {
+		pages = append(pages, orders.list())
+	}
+	s.Run(moment)
+	s.expect(checks.Count() < 100, "%d checks for one page", checks.Count())
+	checks.Release()
+	for _, page := range pages {
+		page.shows("ann", "bob")
+	}
+}
+
+func TestAValueThatIsNotSpreadReadsOneShard(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	s.put("ann", `"merchant":2,"open":true,"at":1`).succeedsAtOnce()
+	s.Hold(sent(bucketRead))
+	orders.query(&api.QueryRequest{Match: doc(`"merchant":2`)}).succeedsAtOnce().shows("ann")
+}

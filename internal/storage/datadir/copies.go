@@ -1,0 +1,44 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// The identity and the view are each kept twice. No other node can say which store a directory
+// holds, and a view from elsewhere could be older than the one by which a replica was deleted.
+const copySuffix = ".copy"
+
+// replaceTwice writes the original first, so that it is never the older of the two.
+func (f *Folder) replaceTwice(name string, data []byte) error {
+	if err := f.replace(name, data); err != nil {
+		return err
+	}
+	return f.replace(name+copySuffix, data)
+}
+
+// readEither offers a file to accept, and if need be its copy. It then makes the two the same.
+func (f *Folder) readEither(name string, accept func([]byte) bool) error {
+	original, originalErr := os.ReadFile(f.path(name))
+	second, secondErr := os.ReadFile(f.path(name + copySuffix))
+	if errors.Is(originalErr, os.ErrPermission) {
+		return originalErr
+	}
+	secondSound := secondErr == nil && accept(second)
+	switch {
+	case originalErr == nil && accept(original):
+		if !secondSound {
+			f.Damage = append(f.Damage, fmt.Errorf("%s is damaged or missing, and is restored from the original", f.path(name+copySuffix)))
+		}
+		if bytes.Equal(original, second) {
+			return nil
+		}
+		return f.replace(name+copySuffix, original)
+	case secondSound && accept(second):
+		f.Damage = append(f.Damage, fmt.Errorf("%s is damaged or missing, and is restored from its copy", f.path(name)))
+		return f.replace(name, second)
+	}
+	return fmt.Errorf("both %s and its copy are corrupt or missing; %s", name, remedy)
+}

@@ -1,0 +1,248 @@
+// Package datadir owns a node's directory: who may use it, whose it is, and
+// whether it is whole.
+//
+//	LOCK            held while a node runs
+//	identity.json   the format and the store; once it has joined, its cluster and node id
+//	view            the node's copy of the catalog
+//	*.copy          of each of those two, from which Open and LoadView repair the other
+//	log/  data/     the Raft log and the storage engine
+//	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
+//
+// Joining writes the view, then makes the log and the data, and only then names
+// the cluster in the identity. So a crash leaves either a blank folder, of which
+// no replica has used anything, or one that should have all its parts.
+package datadir
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/gofrs/flock"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+const (
+	identityFile = "identity.json"
+	viewFile     = "view"
+	logDir       = "log"
+	dataDir      = "data"
+	damagedDir   = "data.damaged"
+	checksumSize = 8
+
+	// remedy is the advice for damage that a node cannot repair.
+	remedy = "restore them from a backup, or move the directory aside and start the node on an empty one; " +
+		"keep the old one until `ledgerline status --check` passes, since it may hold the last copy of a shard"
+)
+
+// Identity says whose a folder is. Cluster and Node are 0 while it is blank.
+type Identity struct {
+	// Format is the newest data format that anything in the folder may be in.
+	Format  uint32 `json:"format"`
+	Name    string `json:"name"`
+	Store   uint64 `json:"store,string"`
+	Cluster uint64 `json:"cluster,string"`
+	Node    uint32 `json:"node"`
+	// Checksum is that of the other fields.
+	Checksum uint64 `json:"checksum,string"`
+}
+
+func (i Identity) sum() uint64 {
+	i.Checksum = 0
+	text, _ := json.Marshal(i) // It has only numbers and strings.
+	return xxhash.Sum64(text)
+}
+
+// Folder is a directory that this process has locked.
+type Folder struct {
+	Identity
+	// Created says that Open made the store.
+	Created bool
+	// Damage lists what has been found wrong, and has not kept the folder from being used.
+	Damage []error
+	dir    string
+	lock   *flock.Flock
+}
+
+// Open locks a named node's folder, and makes it a blank one if it is new.
+func Open(dir, name string) (*Folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, "LOCK"))}
+	if locked, err := f.lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock folder %s: %w", dir, err)
+	} else if !locked {
+		return nil, fmt.Errorf("folder %s is in use by another node", dir)
+	}
+	if err := f.load(name); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// Close unlocks the folder.
+func (f *Folder) Close() { _ = f.lock.Close() }
+
+// Blank reports whether the folder has yet to join a cluster.
+func (f *Folder) Blank() bool { return f.Cluster == 0 }
+
+// LogDir is where the Raft log lives.
+func (f *Folder) LogDir() string { return f.path(logDir) }
+
+// DataDir is where the storage engine lives.
+func (f *Folder) DataDir() string { return f.path(dataDir) }
+
+// DamagedDir is where a damaged storage engine is set aside.
+func (f *Folder) DamagedDir() string { return f.path(damagedDir) }
+
+// Join makes the folder a cluster's for good. Its view, log and data must exist.
+func (f *Folder) Join(cluster uint64, node uint32) error {
+	f.Cluster, f.Node = cluster, node
+	return f.saveIdentity()
+}
+
+// SaveView durably replaces the copy of the catalog. A new data format goes into
+// the identity first, which is all that an older program reads before it refuses the folder.
+func (f *Folder) SaveView(whole *api.Delta) error {
+	if whole.Format > f.Format {
+		if err := version.Known.Check(whole.Format); err != nil {
+			return fmt.Errorf("the cluster's %w", err)
+		}
+		f.Format = whole.Format
+		if err := f.saveIdentity(); err != nil {
+			return err
+		}
+	}
+	data, err := whole.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return f.replaceTwice(viewFile, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)))
+}
+
+// LoadView returns what SaveView last saved.
+func (f *Folder) LoadView() (*api.Delta, error) {
+	var whole *api.Delta
+	err := f.readEither(viewFile, func(data []byte) bool {
+		end := len(data) - checksumSize
+		whole = &api.Delta{}
+		return end >= 0 && xxhash.Sum64(data[:end]) == binary.BigEndian.Uint64(data[end:]) &&
+			whole.UnmarshalVTUnsafe(data[:end]) == nil && whole.Cluster == f.Cluster
+	})
+	if err != nil {
+		return nil, fmt.Errorf("folder %s: %w", f.dir, err)
+	}
+	return whole, nil
+}
+
+// Retire moves a replaced store into a subfolder, which it returns, and leaves
+// room for a new one. Nothing is deleted. The folder must be opened again.
+func (f *Folder) Retire() (string, error) {
+	aside := f.path(fmt.Sprintf("replaced-%016x", f.Store))
+	if err := os.MkdirAll(aside, 0o700); err != nil {
+		return "", err
+	}
+	for _, part := range []string{logDir, dataDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile} {
+		if err := os.Rename(f.path(part), filepath.Join(aside, part)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+	}
+	return aside, syncDir(f.dir)
+}
+
+func (f *Folder) load(name string) error {
+	if !f.has(identityFile) && !f.has(identityFile+copySuffix) {
+		return f.create(name)
+	}
+	var otherFormat uint32
+	err := f.readEither(identityFile, func(text []byte) bool {
+		f.Identity = Identity{}
+		err := json.Unmarshal(text, &f.Identity)
+		known := version.Known.Check(f.Format) == nil
+		if !known {
+			otherFormat = max(otherFormat, f.Format)
+		}
+		return err == nil && known && f.Checksum == f.sum()
+	})
+	switch {
+	case err != nil && otherFormat != 0:
+		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only %v", otherFormat, version.Known)
+	case err != nil:
+		return err
+	case f.Name != name:
+		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", f.Name, name)
+	case !f.Blank() && !f.has(dataDir):
+		f.Damage = append(f.Damage, fmt.Errorf("%s is missing or empty", f.DataDir()))
+	}
+	return nil
+}
+
+func (f *Folder) create(name string) error {
+	if f.has(logDir) || f.has(dataDir) {
+		return fmt.Errorf("it has data but neither %s nor its copy; %s", identityFile, remedy)
+	}
+	f.Identity = Identity{Format: version.Known.Oldest, Name: name, Store: RandomID()}
+	f.Created = true
+	if err := f.saveIdentity(); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(filepath.Clean(f.dir)))
+}
+
+// RandomID draws an id for a store, a run or a cluster. It is never 0.
+func RandomID() uint64 { return max(rand.Uint64(), 1) }
+
+// has reports whether a part is a file, or a directory with something in it.
+func (f *Folder) has(part string) bool {
+	info, err := os.Stat(f.path(part))
+	if err != nil || !info.IsDir() {
+		return err == nil
+	}
+	entries, _ := os.ReadDir(f.path(part))
+	return len(entries) > 0
+}
+
+func (f *Folder) saveIdentity() error {
+	f.Checksum = f.sum()
+	text, err := json.MarshalIndent(f.Identity, "", "  ")
+	if err != nil {
+		return err
+	}
+	return f.replaceTwice(identityFile, append(text, '\n'))
+}
+
+// replace writes a file so that a crash leaves the old one or the new one.
+func (f *Folder) replace(name string, data []byte) error {
+	temp, err := os.OpenFile(f.path(name+".tmp"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = temp.Write(data)
+	if err = errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temp.Name(), f.path(name)); err != nil {
+		return err
+	}
+	return syncDir(f.dir)
+}
+
+func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,151 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// joined makes the folder of node "a" in cluster 7, and leaves it closed.
+func joined(t *testing.T) (string, Identity) {
+	dir := t.TempDir()
+	f, err := Open(dir, "a")
+	must(t, err)
+	defer f.Close()
+	must(t, f.SaveView(&api.Delta{Cluster: 7, Version: 3}))
+	for _, part := range []string{f.LogDir(), f.DataDir()} {
+		must(t, os.MkdirAll(filepath.Join(part, "something"), 0o700))
+	}
+	must(t, f.Join(7, 2))
+	return dir, f.Identity
+}
+
+func TestAFolderKeepsItsIdentityAndView(t *testing.T) {
+	dir, identity := joined(t)
+	f, err := Open(dir, "a")
+	must(t, err)
+	defer f.Close()
+	view, err := f.LoadView()
+	must(t, err)
+	if f.Identity != identity || f.Blank() || view.Version != 3 {
+		t.Errorf("got %+v at version %d, want %+v", f.Identity, view.Version, identity)
+	}
+}
+
+func TestABlankFolderKeepsItsStore(t *testing.T) {
+	dir := t.TempDir()
+	first, err := Open(dir, "a")
+	must(t, err)
+	first.Close()
+	again, err := Open(dir, "a")
+	must(t, err)
+	defer again.Close()
+	if !again.Blank() || again.Store != first.Store {
+		t.Errorf("got %+v, want %+v", again.Identity, first.Identity)
+	}
+}
+
+func TestARetiredStoreIsKeptAside(t *testing.T) {
+	dir, identity := joined(t)
+	f, err := Open(dir, "a")
+	must(t, err)
+	aside, err := f.Retire()
+	must(t, err)
+	f.Close()
+	for path, wantOld := range map[string]bool{dir: false, aside: true} {
+		f, err := Open(path, "a")
+		must(t, err)
+		if (f.Store == identity.Store) != wantOld || f.Blank() == wantOld {
+			t.Errorf("%s has %+v", path, f.Identity)
+		}
+		f.Close()
+	}
+}
+
+func TestAnyFlippedBitOrLostFileIsRepairedFromTheOtherCopy(t *testing.T) {
+	dir, identity := joined(t)
+	open := func() (damage []error) {
+		f, err := Open(dir, "a")
+		must(t, err)
+		defer f.Close()
+		view, err := f.LoadView()
+		must(t, err)
+		if f.Identity != identity || view.Version != 3 {
+			t.Fatalf("got %+v at version %d, want %+v", f.Identity, view.Version, identity)
+		}
+		return f.Damage
+	}
+	for _, name := range []string{"identity.json", "identity.json.copy", "view", "view.copy"} {
+		path := filepath.Join(dir, name)
+		sound, err := os.ReadFile(path)
+		must(t, err)
+		for i := range sound {
+			flipped := slices.Clone(sound)
+			flipped[i] ^= 1 << (i % 3)
+			must(t, os.WriteFile(path, flipped, 0o600))
+			open()
+		}
+		must(t, os.Remove(path))
+		if found, left := open(), open(); len(found) != 1 || len(left) != 0 {
+			t.Errorf("without %s the first start finds %v, and the next %v", name, found, left)
+		}
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	remove := func(part string) func(*testing.T, string) {
+		return func(t *testing.T, dir string) { must(t, os.RemoveAll(filepath.Join(dir, part))) }
+	}
+	write := func(part, text string) func(*testing.T, string) {
+		return func(t *testing.T, dir string) { must(t, os.WriteFile(filepath.Join(dir, part), []byte(text), 0o600)) }
+	}
+	both := func(first, second func(*testing.T, string)) func(*testing.T, string) {
+		return func(t *testing.T, dir string) {
+			first(t, dir)
+			second(t, dir)
+		}
+	}
+	const laterFormat = `{"format": 3, "store": ["of", "another", "kind"]}`
+	for want, harm := range map[string]func(*testing.T, string){
+		"in use by another node": func(t *testing.T, dir string) {
+			f, err := Open(dir, "a")
+			must(t, err)
+			t.Cleanup(f.Close)
+		},
+		"has data but neither identity.json":  both(remove("identity.json"), remove("identity.json.copy")),
+		"both identity.json and its copy are": both(write("identity.json", `{"format": 2, "na`), remove("identity.json.copy")),
+		"both view and its copy are":          both(write("view", "not what was saved"), remove("view.copy")),
+		"has data format 3":                   both(write("identity.json", laterFormat), write("identity.json.copy", laterFormat)),
+		`belongs to node "b"`: func(t *testing.T, dir string) {
+			f, err := Open(dir, "a")
+			must(t, err)
+			defer f.Close()
+			f.Name = "b"
+			must(t, f.saveIdentity())
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			dir, _ := joined(t)
+			harm(t, dir)
+			f, err := Open(dir, "a")
+			if err == nil {
+				defer f.Close()
+				_, err = f.LoadView()
+			}
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

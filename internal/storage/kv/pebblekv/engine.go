@@ -1,0 +1,183 @@
+// Package pebblekv is the kv.Engine of real nodes: one Pebble database without
+// a write-ahead log, in which a space is the keys that begin with its id.
+//
+// Pebble flushes whole memtables, oldest first, and a batch lies in one
+// memtable. So a crash keeps a prefix of all commits, whatever their spaces.
+//
+// Damage to the files costs at most the spaces that it touches: see repair.go and manifest.go.
+package pebblekv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/stopper"
+)
+
+// ErrCorrupt is wrapped by errors which mean that durable bytes have changed.
+var ErrCorrupt = errors.New("corrupt")
+
+// Config says where an Engine lives and what it may use.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// DamagedDir is where the files of a damaged engine are set aside. It is beside Dir, and the owner deletes it.
+	DamagedDir string
+	// MemoryBytes covers the block cache and the memtables. They fill with use.
+	// Without cgo they are on the Go heap.
+	MemoryBytes int64
+	// Disk, unless nil, says how much room there is.
+	Disk Disk
+	// FillTableBytes, unless 0, is the size of a filler's tables.
+	FillTableBytes int64
+	Log            *slog.Logger
+	// Fatal is told when the disk fails, is full or is corrupt. It may be called
+	// from any goroutine, and must not return. After ErrCorrupt, the next Open salvages what is sound.
+	Fatal func(error)
+}
+
+// Engine is a kv.Engine on disk.
+type Engine struct {
+	cfg     Config
+	db      *pebble.DB
+	tables  sstable.WriterOptions // for fillers
+	crew    *stopper.Crew
+	garbage garbage
+	// baseLevelBytes is how large the level below the top is meant to get.
+	baseLevelBytes int64
+	// serving is false until db is set, which a compaction may precede, and while the engine closes.
+	serving atomic.Bool
+	stalls  atomic.Uint64
+	waited  atomic.Int64
+	damage  []error
+}
+
+var _ kv.Engine = (*Engine)(nil)
+
+// open takes the files as they are, and lets benchmarks try other settings.
+func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
+	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
+	cfg.Disk = cmp.Or[Disk](cfg.Disk, endlessDisk{})
+	e := &Engine{cfg: cfg, crew: stopper.New()}
+	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
+	e.cfg.FS = timedFS{cfg.FS, &e.waited}
+	options := e.options()
+	adjust(options)
+	e.baseLevelBytes = options.LBaseMaxBytes
+	var err error
+	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
+		return nil, e.explain(err)
+	}
+	e.serving.Store(true)
+	options.EnsureDefaults()
+	e.tables = options.MakeWriterOptions(len(options.Levels)-1, e.db.TableFormat())
+	filling := cfg.FS.PathJoin(cfg.Dir, fillDir)
+	if err := errors.Join(cfg.FS.RemoveAll(filling), cfg.FS.MkdirAll(filling, 0o750)); err != nil {
+		return nil, errors.Join(e.explain(err), e.db.Close())
+	}
+	return e, nil
+}
+
+func (e *Engine) explain(err error) error {
+	switch {
+	case isDamage(err):
+		return fmt.Errorf("the data in %s is %w: %w", e.cfg.Dir, ErrCorrupt, err)
+	case errors.Is(err, syscall.ENOSPC):
+		return fmt.Errorf("the disk that holds %s is full: %w", e.cfg.Dir, err)
+	}
+	return fmt.Errorf("cannot use the data in %s: %w", e.cfg.Dir, err)
+}
+
+// must does not return if there is an error.
+func (e *Engine) must(err error) {
+	if err == nil {
+		return
+	}
+	err = e.explain(err)
+	if errors.Is(err, ErrCorrupt) {
+		err = errors.Join(err, writeFile(e.cfg.FS, e.cfg.FS.PathJoin(e.cfg.Dir, damagedFile), []byte(err.Error())))
+	}
+	if e.cfg.Fatal != nil {
+		e.cfg.Fatal(err)
+	}
+	panic(err)
+}
+
+// Space opens a space.
+func (e *Engine) Space(id uint64) kv.Space {
+	return &space{view: view{engine: e, id: id, base: e.db}, usage: e.garbage.track(id)}
+}
+
+// Spaces lists the spaces that hold any key.
+func (e *Engine) Spaces() []uint64 {
+	it, err := e.db.NewIter(nil)
+	e.must(err)
+	var ids []uint64
+	for ok := it.First(); ok; {
+		id := binary.BigEndian.Uint64(it.Key())
+		ids = append(ids, id)
+		ok = id < math.MaxUint64 && it.SeekGE(storedKey(nil, id+1, nil))
+	}
+	e.must(it.Close())
+	return ids
+}
+
+// Drop deletes a space, and soon gives its disk back.
+func (e *Engine) Drop(id uint64) {
+	s := e.Space(id)
+	s.DeleteRange(nil, nil)
+	s.Commit()
+	e.garbage.noteDrop(id, e.garbage.track(id))
+}
+
+// Flush returns once every earlier commit is durable.
+func (e *Engine) Flush() { e.must(e.db.Flush()) }
+
+// Close flushes, so that the next start has little to replay. All snapshots
+// must have been closed.
+func (e *Engine) Close() error {
+	e.serving.Store(false)
+	e.crew.Stop()
+	return errors.Join(e.db.Flush(), e.db.Close())
+}
+
+// Stats describes the engine. Counters start at Open.
+type Stats struct {
+	DiskBytes      uint64
+	MemoryBytes    uint64 // in the block cache and the memtables
+	WrittenBytes   uint64 // by flushes and compactions
+	CompactionDebt uint64 // bytes that compactions have yet to write
+	ReadAmp        int    // how many tables a read may have to look in
+	CacheHits      uint64
+	CacheMisses    uint64
+	WriteStalls    uint64
+}
+
+// Stats takes Pebble's main lock, so it is for metrics and not for a hot path.
+func (e *Engine) Stats() Stats {
+	m := e.db.Metrics()
+	stats := Stats{
+		DiskBytes:      m.DiskSpaceUsage(),
+		MemoryBytes:    uint64(m.BlockCache.Size) + m.MemTable.Size + m.MemTable.ZombieSize,
+		CompactionDebt: m.Compact.EstimatedDebt,
+		ReadAmp:        m.ReadAmp(),
+		CacheHits:      uint64(m.BlockCache.Hits),
+		CacheMisses:    uint64(m.BlockCache.Misses),
+		WriteStalls:    e.stalls.Load(),
+	}
+	for _, l := range m.Levels {
+		stats.WrittenBytes += l.TableBytesFlushed + l.TableBytesCompacted + l.BlobBytesFlushed + l.BlobBytesCompacted
+	}
+	return stats
+}

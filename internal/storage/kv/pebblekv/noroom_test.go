@@ -1,0 +1,54 @@
+package pebblekv
+
+import (
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+)
+
+type noRoom struct{}
+
+func (noRoom) Full() bool          { return true }
+func (noRoom) RoomToCompact() bool { return false }
+
+// Both spaces are in every table of the top level, which is too deep, so Pebble keeps trying a compaction that fails.
+func TestADropFreesItsSpaceThoughNoCompactionFitsButSparesItsSnapshots(t *testing.T) {
+	e, err := open(Config{FS: vfs.NewMem(), Dir: "state", Disk: noRoom{}, Log: slog.New(slog.DiscardHandler)}, func(*pebble.Options) {})
+	must(t, err)
+	defer func() { must(t, e.Close()) }()
+	const rounds, keys = 2 * l0CompactionThreshold, 10
+	doomed, kept, value := e.Space(1), e.Space(2), make([]byte, 8<<10)
+	for round := range rounds {
+		for _, s := range []kv.Space{doomed, kept} {
+			for key := range keys {
+				rand.Read(value)
+				s.Set(fmt.Append(nil, key, round), value)
+			}
+			s.Commit()
+		}
+		e.Flush()
+	}
+	count := func(r kv.Reader) (n int) {
+		r.Scan(nil, nil, false, func(_, _ []byte) bool { n++; return true })
+		return n
+	}
+
+	snapshot := doomed.Snapshot()
+	e.Drop(1)
+	if e.reclaimDropped(t.Context(), e.garbage.takeDropped()) || count(snapshot) != rounds*keys {
+		t.Errorf("the snapshot has %d keys left", count(snapshot))
+	}
+	snapshot.Close()
+	if !e.reclaimDropped(t.Context(), e.garbage.takeDropped()) {
+		t.Errorf("%d bytes are left", e.diskBytes(1))
+	}
+	if count(kept) != rounds*keys {
+		t.Errorf("the other space has %d keys left", count(kept))
+	}
+}

@@ -1,0 +1,291 @@
+package raftlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/sys/futex"
+)
+
+const (
+	defaultRetainBytes = 1 << 30
+	maxSegmentBytes    = 64 << 20
+	// maxIdleBuffer is the largest buffer that is kept for its next use.
+	maxIdleBuffer = 4 << 20
+)
+
+// ErrCorrupt is wrapped by errors which mean that durable bytes have changed.
+var ErrCorrupt = errors.New("the Raft log is corrupt")
+
+// Config says where a Store lives and how large it grows. Zero is a default.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// SegmentBytes is the size past which the next frame starts a new segment.
+	SegmentBytes int64
+	// RetainBytes is the size at which Excess asks for the older half to go.
+	RetainBytes int64
+	// MustExist makes a folder without a log count as damage, and not as a new log.
+	MustExist bool
+	// Shorten, unless nil, says when the disk is so short of space that only a few segments should be kept.
+	Shorten func() bool
+}
+
+// Stats counts what a Store has done since it was opened.
+type Stats struct {
+	Syncs        uint64
+	WrittenBytes uint64 // in frames, without padding
+	Segments     int
+}
+
+// Store is the write-ahead log. It is safe for concurrent use.
+type Store struct {
+	folder       folder
+	segmentBytes int
+	retainBytes  int64
+	shorten      func() bool
+	damage       []error // what Open found
+
+	wake     futex.Bell
+	durable  atomic.Uint64 // the position before which everything is synced
+	backlog  atomic.Int64
+	appended atomic.Uint64
+	dropping sync.Mutex
+
+	syncer struct {
+		sync.Mutex
+		active *segment
+		onSync func(durable uint64)
+		idle   frame // buffers for the frame after next
+	}
+
+	mu struct {
+		sync.Mutex
+		next     frame    // collects what is submitted
+		tail     position // the end of what is submitted
+		segments []*segment
+		spares   []uint32        // dropped segments whose files can be used again
+		needs    map[*Log]uint32 // the oldest segment that each log needs after a crash
+		stats    Stats
+		err      error // once set, nothing more is reported durable
+		// damagedThrough is the last segment that is known to have been damaged, or 0.
+		damagedThrough uint32
+	}
+}
+
+// A frame is what one sync makes durable, and who waits for it.
+type frame struct {
+	bytes       []byte // empty if the waiters only wait for earlier frames
+	start       position
+	previousEnd int // of the segment before, if this frame starts a new one
+	done        []func()
+}
+
+// Open recovers the log in a folder, or creates it. All that it recovers is
+// durable when it returns. Damage does not make it fail: see Damage.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{
+		folder:      folder{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
+		retainBytes: cmp.Or(cfg.RetainBytes, defaultRetainBytes),
+		wake:        futex.New(),
+		shorten:     cfg.Shorten,
+	}
+	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
+	s.mu.needs = map[*Log]uint32{}
+	if err := s.recover(cfg.MustExist); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", cfg.Dir, err), s.Close())
+	}
+	return s, nil
+}
+
+// Close closes the files. What is not yet synced is lost, as in a crash.
+func (s *Store) Close() error {
+	s.syncer.Lock()
+	defer s.syncer.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var err error
+	for _, g := range s.mu.segments {
+		err = errors.Join(err, g.file.Close())
+	}
+	s.mu.segments = nil
+	s.mu.err = cmp.Or(s.mu.err, errors.New("the Raft log is closed"))
+	return err
+}
+
+// Logs returns the logs in order of id. After Open, they are the recovered ones.
+func (s *Store) Logs() []*Log {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(s.mu.needs), func(a, b *Log) int { return cmp.Compare(a.id, b.id) })
+}
+
+// Backlog returns how many bytes are submitted and not yet durable. Submit
+// never blocks, so the owner must bound this by taking on less work.
+func (s *Store) Backlog() int64 { return s.backlog.Load() }
+
+// Durable returns the position up to which the log is synced. It only grows, also from one Open to the next.
+func (s *Store) Durable() uint64 { return s.durable.Load() }
+
+// OnSync has f told of each new Durable, before anybody else is.
+func (s *Store) OnSync(f func(durable uint64)) {
+	s.syncer.Lock()
+	defer s.syncer.Unlock()
+	s.syncer.onSync = f
+}
+
+// Stats returns the counters.
+func (s *Store) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := s.mu.stats
+	stats.Segments = len(s.mu.segments)
+	return stats
+}
+
+// submit adds records to the next frame, and returns where they will be.
+func (s *Store) submit(records []byte, done []func()) position {
+	defer s.wake.Ring()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := &s.mu.next
+	next.done = append(next.done, done...)
+	before := len(next.bytes)
+	if before == 0 && len(records) > 0 {
+		if end := s.mu.tail.offset(); end >= s.segmentBytes {
+			next.previousEnd, s.mu.tail = end, at(s.mu.tail.segment()+1, headerBytes)
+		}
+		next.start = s.mu.tail
+		next.bytes = append(next.bytes, zeros[:frameHeaderBytes]...)
+	}
+	next.bytes = append(next.bytes, records...)
+	added := len(next.bytes) - before
+	s.backlog.Add(int64(added))
+	s.mu.tail += position(added)
+	return s.mu.tail - position(len(records))
+}
+
+// Run syncs whatever is submitted. It returns nil when ctx ends, or the first
+// failure of the disk.
+func (s *Store) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.wake.Ring)()
+	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
+		if _, err := s.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Sync makes all that is submitted durable and runs its callbacks. It reports
+// whether anything was submitted. After one failure it always fails: the kernel
+// may have thrown away the pages that it could not write.
+func (s *Store) Sync() (worked bool, err error) {
+	s.syncer.Lock()
+	defer s.syncer.Unlock()
+	s.mu.Lock()
+	f, err := s.mu.next, s.mu.err
+	s.mu.next, s.syncer.idle = s.syncer.idle, frame{}
+	s.mu.Unlock()
+	if err != nil {
+		return false, err
+	}
+	worked = len(f.bytes) > 0 || len(f.done) > 0
+	if len(f.bytes) > 0 {
+		if err := s.write(&f); err != nil {
+			return false, s.fail(fmt.Errorf("writing the Raft log in %s: %w", s.folder.path, err))
+		}
+	}
+	for _, done := range f.done {
+		done()
+	}
+	clear(f.done)
+	s.syncer.idle = frame{bytes: emptied(f.bytes), done: f.done[:0]}
+	return worked, nil
+}
+
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > maxIdleBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (s *Store) write(f *frame) (err error) {
+	if f.start.segment() != s.syncer.active.number {
+		if err := s.roll(f.start.segment(), f.previousEnd); err != nil {
+			return err
+		}
+	}
+	size := len(f.bytes)
+	if f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes); err != nil {
+		return err
+	}
+	if s.syncer.onSync != nil {
+		s.syncer.onSync(uint64(f.start) + uint64(size))
+	}
+	s.durable.Store(uint64(f.start) + uint64(size))
+	s.backlog.Add(int64(-size))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.stats.Syncs++
+	s.mu.stats.WrittenBytes += uint64(size)
+	return nil
+}
+
+// roll makes a new segment the active one.
+func (s *Store) roll(number uint32, previousEnd int) error {
+	spare := uint32(unnamed)
+	s.mu.Lock()
+	if n := len(s.mu.spares); n > 0 {
+		spare, s.mu.spares = s.mu.spares[n-1], s.mu.spares[:n-1]
+	}
+	s.mu.Unlock()
+	g, err := s.folder.begin(spare, number, previousEnd)
+	if err != nil {
+		return err
+	}
+	s.syncer.active = g
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.segments = append(s.mu.segments, g)
+	return nil
+}
+
+// fail stops the store for good, and has Run say why.
+func (s *Store) fail(err error) error {
+	defer s.wake.Ring()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.err = cmp.Or(s.mu.err, err)
+	return err
+}
+
+// read reads back a durable entry's record.
+func (s *Store) read(e slot) (record, error) {
+	s.mu.Lock()
+	i, _ := slices.BinarySearchFunc(s.mu.segments, e.at.segment(), func(g *segment, n uint32) int { return cmp.Compare(g.number, n) })
+	g := s.mu.segments[i]
+	s.mu.Unlock()
+	b := make([]byte, e.size)
+	_, err := g.file.ReadAt(b, int64(e.at.offset()))
+	if err == nil && checksum(b) != e.checksum {
+		err = errors.New("an entry has a bad checksum")
+	}
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mu.damagedThrough = max(s.mu.damagedThrough, g.number)
+		return record{}, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, s.folder.name(g.number, segmentSuffix), e.at.offset(), err)
+	}
+	r, _ := decodeRecord(b)
+	return r, nil
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package futex
+
+func newKernelBell() Bell { return make(channel, 1) }

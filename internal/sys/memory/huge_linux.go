@@ -1,0 +1,41 @@
+package memory
+
+import (
+	"runtime"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePage = 2 << 20
+
+// hugePages is the address range that the heap fills, from the lowest address up.
+type hugePages struct {
+	start uintptr
+	size  int64
+}
+
+// reserveHugePages asks the kernel to back the heap with huge pages, since a miss
+// in the TLB is dear on a virtual machine. It has the heap reserve address space,
+// untouched, and marks that.
+func reserveHugePages(memory int64) hugePages {
+	reserved := make([]byte, min(memory, 16<<30))
+	_ = unix.Madvise(reserved, unix.MADV_HUGEPAGE) // It is only advice.
+	pages := hugePages{uintptr(unsafe.Pointer(&reserved[0])), int64(len(reserved)) * 3 / 4}
+	runtime.GC()
+	return pages
+}
+
+// touch has the kernel supply the first so many bytes. That
+// can take 5 ms for a page, which no lane can afford. It goes from the start each
+// time, for the runtime gives idle pages back. Those that are there cost next to nothing.
+func (p hugePages) touch(bytes int64) {
+	for at := int64(0); at < min(bytes, p.size); at += hugePage {
+		start := time.Now()
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, p.start+uintptr(at), hugePage, unix.MADV_POPULATE_WRITE) // It changes no contents.
+		if took := time.Since(start); took > time.Millisecond {
+			time.Sleep(took) // Let whoever waited for this CPU catch up.
+		}
+	}
+}

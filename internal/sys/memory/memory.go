@@ -1,0 +1,115 @@
+// Package memory divides a node's memory between its storage engine and the rest
+// of its heap, and paces the garbage collector to keep within it. It also tells
+// when the data has outgrown that memory.
+package memory
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// MinMemory is the least that a node can be given.
+const MinMemory = 64 << 20
+
+const (
+	growthPercent = 50
+	maxHeadroom   = 512 << 20
+	// A busy node works towards one collection in this time. It takes small steps,
+	// since the next few collections are slower by the memory that is new to them.
+	wantedPeriod = 10 * time.Second
+	stepPercent  = 6
+	// minLive is the least that the runtime takes the live heap to be.
+	minLive   = 4 << 20
+	minGrowth = 8 << 20
+	// A larger cache would hold its lane up for over a millisecond when it makes a new map.
+	maxCache = 32 << 20
+	// programBytes is the code, which the runtime does not count.
+	programBytes = 32 << 20
+)
+
+// DefaultMemory is half of what the machine, or the container, has. The rest is
+// left to the page cache.
+func DefaultMemory() int64 {
+	total, err := memlimit.FromSystem()
+	if err != nil {
+		return 1 << 30
+	}
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
+	}
+	return max(int64(total/2), MinMemory)
+}
+
+// Engine is the storage engine's share, for its cache and its write buffers.
+func Engine(memory int64) int64 { return memory * 2 / 5 }
+
+// Cache is what one of a node's replicas may keep of its latest reads. Mostly only
+// leaders keep any, so about a third of all the shares is used.
+func Cache(memory, replicas int64) int {
+	return int(min(memory/4/max(replicas, 1), memory/32, maxCache))
+}
+
+// Requests is what clients' requests and their replies may hold. The least has room for the largest request.
+func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) }
+
+// Connections is what clients' connections may hold when they are idle.
+func Connections(memory int64) int { return int(memory / 8) }
+
+// Log is how much Raft log to keep on disk. Its index takes a twelfth of that in memory.
+func Log(memory int64) int64 { return min(memory, 1<<30) }
+
+// PaceCollector lets the heap grow between collections by half of what is live,
+// plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
+// of latency, so a node that stays busy gets more, up to a quarter of its memory.
+// It collects sooner to keep the process within its memory, but always lets the heap grow
+// by a sixth, for a process at a hard limit spends its time collecting and falls further behind.
+// GOGC or GOMEMLIMIT in the environment take precedence.
+func PaceCollector(memory int64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	pace(cycle{memory: memory})
+}
+
+// cycle is the time from one collection to the next.
+type cycle struct {
+	memory    int64
+	began     time.Time
+	allocated int64 // until then
+	growth    int64
+}
+
+// next returns the cycle that follows.
+func (c cycle) next(now time.Time, allocated, live int64) cycle {
+	wanted := float64(allocated-c.allocated) * float64(wantedPeriod) / float64(now.Sub(c.began)+1)
+	busy := int64(min(wanted, float64(min(c.growth*(100+stepPercent)/100, c.memory/4))))
+	return cycle{c.memory, now, allocated, max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))}
+}
+
+// goal is the heap at which the next collection is meant to end. The runtime's
+// own is wild from the end of a collection until pace has run.
+var goal atomic.Int64
+
+// pace sets the goal of the next collection, and runs again after it.
+func pace(ended cycle) {
+	memory, live := ended.memory, max(metric("/gc/heap/live:bytes"), minLive)
+	c := ended.next(time.Now(), metric("/gc/heap/allocs:bytes"), live)
+	goal.Store(live + c.growth)
+	debug.SetGCPercent(int(100 * c.growth / live))
+	overhead := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes") -
+		metric("/memory/classes/heap/free:bytes") - metric("/memory/classes/heap/objects:bytes")
+	debug.SetMemoryLimit(max(memory-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
+	runtime.AddCleanup(new(*byte), pace, c)
+}
+
+func metric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}

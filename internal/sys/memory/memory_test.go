@@ -1,0 +1,43 @@
+package memory
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestTheCollectorsGoalFollowsTheLiveHeap(t *testing.T) {
+	pace(cycle{memory: 512 << 20})
+	// In MiB. The first two have room, the third is held to the memory, and the fourth cannot be.
+	for _, c := range []struct{ live, goal int }{{8, 76}, {200, 364}, {350, 440}, {600, 680}, {16, 88}} {
+		size, want := c.live<<20, float64(c.goal<<20)
+		live := make([]byte, size)
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			runtime.GC()
+			if ratio := float64(metric("/gc/heap/goal:bytes")) / want; ratio > 0.9 && ratio < 1.1 {
+				break
+			} else if time.Now().After(deadline) {
+				t.Fatalf("with %d bytes live, the goal is %.2f times what it should be", size, ratio)
+			}
+		}
+		runtime.KeepAlive(live)
+	}
+}
+
+func TestANodeThatStaysBusyCollectsLessOftenWithinAQuarterOfItsMemory(t *testing.T) {
+	const memory, live, usual = 8 << 30, 256 << 20, 640 << 20
+	c := cycle{memory: memory}.next(time.Now(), 0, live)
+	// In MiB.
+	for _, load := range []struct{ perSecond, growth int64 }{{10, usual >> 20}, {128, 1280}, {1000, 2048}, {10, usual >> 20}} {
+		for range 30 {
+			last := c
+			c = c.next(c.began.Add(time.Duration(c.growth)*time.Second/time.Duration(load.perSecond<<20)), c.allocated+c.growth, live)
+			if c.growth > last.growth*11/10 {
+				t.Fatalf("the growth leapt from %d to %d", last.growth, c.growth)
+			}
+		}
+		if got := (c.growth + 1<<19) >> 20; got != load.growth {
+			t.Errorf("at %d MiB a second the heap grows by %d MiB, want %d", load.perSecond, got, load.growth)
+		}
+	}
+}

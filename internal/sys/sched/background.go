@@ -1,0 +1,72 @@
+package sched
+
+import "time"
+
+const (
+	// idleJobs run at once on a lane that has no clients.
+	idleJobs = 3
+	// With clients, one job runs at a time, and then the lane rests this many
+	// times as long as the job took. A job's time includes its waits for other
+	// nodes, so the pace falls when any of them is busy.
+	restFactor = 24
+	maxRest    = 2 * time.Second
+	// A lane has clients if it served this many requests in the last window.
+	busyRequests = 20
+	busyWindow   = 500 * time.Millisecond
+)
+
+// pacer gives background work the time that clients leave over.
+type pacer struct {
+	// Each shard queues at most one job for each build, which bounds this.
+	waiting []func(finish func())
+	running int
+	held    bool
+
+	requests    int
+	windowStart time.Duration
+	busyUntil   time.Duration
+}
+
+// Foreground notes that a client was served.
+func (l *Lane) Foreground() {
+	if l.requests++; l.requests < busyRequests {
+		return
+	}
+	now := l.Now()
+	if now-l.windowStart < busyWindow {
+		l.busyUntil = now + busyWindow
+	}
+	l.requests, l.windowStart = 0, now
+}
+
+// Background runs job when the lane can spare the time. The job must call finish once.
+func (l *Lane) Background(job func(finish func())) {
+	l.waiting = append(l.waiting, job)
+	l.After(0, l.startJobs)
+}
+
+// HoldBackground keeps further jobs from starting, or lets them.
+func (l *Lane) HoldBackground(hold bool) {
+	if l.held != hold {
+		l.held = hold
+		l.startJobs()
+	}
+}
+
+func (l *Lane) startJobs() {
+	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.Now() >= l.busyUntil) {
+		job, start := l.waiting[0], l.Now()
+		l.waiting = l.waiting[1:]
+		l.running++
+		job(func() {
+			var rest time.Duration
+			if now := l.Now(); now < l.busyUntil {
+				rest = min((now-start)*restFactor, maxRest)
+			}
+			l.After(rest, func() {
+				l.running--
+				l.startJobs()
+			})
+		})
+	}
+}

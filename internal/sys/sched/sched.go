@@ -1,0 +1,158 @@
+// Package sched is the event loop that a node's replicas run on.
+//
+// A node has about one lane for two cores, and each replica belongs to one. A
+// lane works in turns: it runs everything that was posted, then the timers that
+// are due, then its owner's flush, which sends and stores what the turn produced.
+// So the busier a lane is, the larger its batches grow, with no delay added to
+// an idle one. Lookups do not wait for a long turn: they are urgent, and the lane
+// yields to them between its other events.
+//
+// Code on a lane needs no locks, and is deterministic given the order of posts
+// and the clock. The Loop gives a node's lanes their turns (loop.go).
+package sched
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/futex"
+)
+
+// Clock tells the time.
+type Clock interface {
+	// Now is the time since the node started. It never jumps.
+	Now() time.Duration
+	// Wall is the time of day, with no monotonic reading.
+	Wall() time.Time
+}
+
+// Lane is one event loop. Only Post, Hurry, Backlog and Delay may be called from outside it.
+type Lane struct {
+	Clock
+	rand    *rand.Rand
+	offload func(work func())
+	owner   Owner
+
+	posted, urgent queue
+	loop           *Loop
+	// away is set while some goroutine has the lane. Others then leave it alone.
+	away    atomic.Bool
+	handOff futex.Bell
+	// offeredAt is when handOff was first rung for the next turn, or 0.
+	offeredAt atomic.Int64
+	// driven is set while the loop's own goroutine has it.
+	driven    bool
+	cost      atomic.Int64 // of a turn, lately
+	yieldAt   time.Duration
+	nextTimer atomic.Int64
+
+	timers timers
+	timerN uint64
+	pacer
+	delays
+}
+
+// Owner sends and stores what a lane's events have produced.
+type Owner interface {
+	// FlushUrgent follows urgent events, and Flush ends every turn.
+	FlushUrgent()
+	Flush()
+}
+
+// NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
+func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
+	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner, handOff: futex.New()}
+	l.nextTimer.Store(math.MaxInt64)
+	p.lanes = append(p.lanes, l)
+	return l
+}
+
+// Rand returns the lane's seeded randomness.
+func (l *Lane) Rand() *rand.Rand { return l.rand }
+
+// Jitter returns a duration in [d, 2d).
+func (l *Lane) Jitter(d time.Duration) time.Duration {
+	return d + time.Duration(l.rand.Int64N(int64(d)))
+}
+
+// Post runs f on the lane. It never blocks or refuses: those who post for
+// others bound the queue by looking at Backlog first.
+func (l *Lane) Post(f func()) {
+	if l.posted.add(f, l.Clock) {
+		l.loop.rouse()
+	}
+}
+
+// Hurry is Post for what may overtake other events, and run in the middle of a turn.
+func (l *Lane) Hurry(f func()) {
+	if l.urgent.add(f, l.Clock) {
+		l.loop.rouse()
+	}
+}
+
+// Backlog returns how many posts have yet to run.
+func (l *Lane) Backlog() int { return int(l.posted.length.Load() + l.urgent.length.Load()) }
+
+// Offload runs work that may block off the lane, and then done on it.
+func (l *Lane) Offload(work, done func()) {
+	l.offload(func() {
+		work()
+		l.Post(done)
+	})
+}
+
+// Turn takes one turn, and reports whether there was anything to do.
+func (l *Lane) Turn() bool {
+	worked := l.runUrgent()
+	events, since := l.posted.take()
+	now := l.Now()
+	l.yieldAt = now + slice
+	l.posts.add((now-since)/2, len(events))
+	for _, f := range events {
+		f()
+		l.Yield()
+	}
+	l.posted.done(events)
+
+	worked = worked || len(events) > 0
+	for last := l.timerN; len(l.timers) > 0 && l.timers[0].at <= now && l.timers[0].order <= last; worked = true {
+		heap.Pop(&l.timers).(timer).f()
+		l.Yield()
+	}
+	if l.nextTimer.Store(math.MaxInt64); len(l.timers) > 0 {
+		l.nextTimer.Store(int64(l.timers[0].at))
+	}
+	if worked {
+		l.owner.Flush()
+	}
+	return worked
+}
+
+// Yield runs the urgent events, if they have had to wait for a slice. It may be
+// called wherever any event could begin, but not from an urgent one.
+func (l *Lane) Yield() {
+	start := l.Now()
+	if start < l.yieldAt && l.loop.Postpone == nil {
+		return
+	}
+	l.loop.interrupt(l, start)
+	// The rest gets at least half of the time, or a flood of lookups would stop Raft.
+	now := l.Now()
+	l.yieldAt = now + max(slice, now-start)
+}
+
+func (l *Lane) runUrgent() bool {
+	if l.urgent.length.Load() == 0 || l.loop.Postpone != nil && l.loop.Postpone() {
+		return false
+	}
+	events, _ := l.urgent.take()
+	for _, f := range events {
+		f()
+	}
+	l.urgent.done(events)
+	l.owner.FlushUrgent()
+	return true
+}

@@ -1,0 +1,125 @@
+package sched
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+type handClock struct{ now time.Duration }
+
+func (c *handClock) Now() time.Duration { return c.now }
+func (c *handClock) Wall() time.Time    { return time.Unix(0, int64(c.now)) }
+
+// diary is a lane that notes what it has done.
+type diary struct {
+	*Lane
+	clock   handClock
+	entries []string
+}
+
+func newDiary() *diary {
+	d := &diary{}
+	d.Lane = NewLoop(&d.clock).NewLane(1, func(work func()) { work() }, flusher(d.note("flush")))
+	return d
+}
+
+func (d *diary) note(what string) func() { return func() { d.entries = append(d.entries, what) } }
+
+func (d *diary) turn(t *testing.T, want ...string) {
+	t.Helper()
+	d.entries = nil
+	if worked := d.Turn(); worked != (len(want) > 0) || !slices.Equal(d.entries, want) {
+		t.Fatalf("the turn did %q, want %q", d.entries, want)
+	}
+}
+
+func TestATurnRunsPostsThenDueTimersThenFlushesOnce(t *testing.T) {
+	d := newDiary()
+	d.After(3, d.note("not due"))
+	d.After(2, d.note("second"))
+	d.After(2, d.note("third"))
+	d.After(1, d.note("first"))
+	d.Post(d.note("a"))
+	d.Post(d.note("b"))
+	d.clock.now = 2
+	d.turn(t, "a", "b", "first", "second", "third", "flush")
+	d.turn(t)
+	if d.loop.nextTimer() != 3 || d.Backlog() != 0 {
+		t.Errorf("next timer %v, backlog %d", d.loop.nextTimer(), d.Backlog())
+	}
+}
+
+func TestWorkThatMakesMoreWorkCannotKeepATurnFromEnding(t *testing.T) {
+	d := newDiary()
+	d.Post(func() { d.Post(d.note("post")) })
+	d.After(0, func() { d.After(0, d.note("timer")) })
+	d.turn(t, "flush")
+	d.turn(t, "post", "timer", "flush")
+}
+
+func TestEveryKeepsItsPhaseAndSkipsWhatItMissed(t *testing.T) {
+	d := newDiary()
+	d.clock.now = 3
+	d.Every(10, d.note("tick"))
+	d.clock.now = 47
+	d.turn(t, "tick", "flush")
+	if d.loop.nextTimer() != 50 {
+		t.Errorf("the next tick is at %d", d.loop.nextTimer())
+	}
+}
+
+func TestBackgroundWorkYieldsToClients(t *testing.T) {
+	d := newDiary()
+	var running []func()
+	for range idleJobs + 2 {
+		d.Background(func(finish func()) { running = append(running, finish) })
+	}
+	after := func(wait time.Duration, want int) {
+		t.Helper()
+		for d.clock.now += wait; d.Turn(); {
+		}
+		if len(running) != want {
+			t.Fatalf("%d jobs have started, want %d", len(running), want)
+		}
+	}
+	after(0, idleJobs)
+
+	const took = 10 * time.Millisecond
+	for range busyRequests {
+		d.Foreground()
+	}
+	after(took, idleJobs)
+	for _, finish := range running {
+		finish()
+	}
+	after(restFactor*took-1, idleJobs)
+	after(1, idleJobs+1)
+}
+
+func TestBackgroundWorkWaitsWhileItIsHeld(t *testing.T) {
+	d, started := newDiary(), false
+	d.HoldBackground(true)
+	d.Background(func(func()) { started = true })
+	if d.Turn(); started {
+		t.Fatal("a job has started")
+	}
+	if d.HoldBackground(false); !started {
+		t.Fatal("the job has not started")
+	}
+}
+
+func TestTheDelayCountsTimeWithoutACoreWhileThereAreClients(t *testing.T) {
+	const away = 20 * time.Millisecond
+	for clients, want := range map[int]time.Duration{0: 0, busyRequests: away - probeInterval} {
+		d := newDiary()
+		for range clients {
+			d.Foreground()
+		}
+		d.MeasureDelay()
+		d.clock.now += away
+		if d.Turn(); d.MeasureDelay() != want {
+			t.Errorf("with %d requests the delay is %v, want %v", clients, d.Delay(), want)
+		}
+	}
+}

@@ -1034,8 +1034,10 @@ func (x *QueryReply) GetRelays() uint32 {
 type DirectHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster that the client means.
-	Cluster       uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	ApiKey        string `protobuf:"bytes,2,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
+	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	ApiKey  string `protobuf:"bytes,2,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
+	// The client is a node's own, which passes on others' calls. With TLS it needs a node's certificate.
+	Gateway       bool `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1084,13 @@ func (x *DirectHello) GetApiKey() string {
 		return x.ApiKey
 	}
 	return ""
+}
+
+func (x *DirectHello) GetGateway() bool {
+	if x != nil {
+		return x.Gateway
+	}
+	return false
 }
 
 type DirectRequests struct {
@@ -1147,7 +1156,7 @@ type DirectRequest struct {
 	// Instead of an operation: the request with this id is no longer wanted. It still gets its
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// For nodes that pass a call on: the account that it is charged to. It is ignored beside an API key.
+	// From a gateway: the account that the request is charged to.
 	Account       uint64 `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1497,10 +1506,11 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relaysB\t\n" +
-	"\a_lag_ms\"@\n" +
+	"\a_lag_ms\"Z\n" +
 	"\vDirectHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
-	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\"J\n" +
+	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\"J\n" +
 	"\x0eDirectRequests\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\x8a\x03\n" +
 	"\rDirectRequest\x12\x0e\n" +

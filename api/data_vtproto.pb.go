@@ -345,6 +345,7 @@ func (m *DirectHello) CloneVT() *DirectHello {
 	r := new(DirectHello)
 	r.Cluster = m.Cluster
 	r.ApiKey = m.ApiKey
+	r.Gateway = m.Gateway
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -837,6 +838,9 @@ func (this *DirectHello) EqualVT(that *DirectHello) bool {
 		return false
 	}
 	if this.ApiKey != that.ApiKey {
+		return false
+	}
+	if this.Gateway != that.Gateway {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1781,6 +1785,16 @@ func (m *DirectHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Gateway {
+		i--
+		if m.Gateway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ApiKey) > 0 {
 		i -= len(m.ApiKey)
 		copy(dAtA[i:], m.ApiKey)
@@ -2411,6 +2425,9 @@ func (m *DirectHello) SizeVT() (n int) {
 	l = len(m.ApiKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Gateway {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4647,6 +4664,26 @@ func (m *DirectHello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ApiKey = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gateway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Gateway = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -256,7 +256,7 @@ func (c *Client) openFramed(ctx context.Context, address string, cluster uint64)
 		return nil, err
 	}
 	conn := framed.Open(ctx, raw, framed.FromClient, address, c.config.TLS)
-	if err := conn.SendGreeting(&api.DirectHello{Cluster: cluster, ApiKey: c.config.APIKey}); err != nil {
+	if err := conn.SendGreeting(&api.DirectHello{Cluster: cluster, ApiKey: c.config.APIKey, Gateway: c.config.View != nil}); err != nil {
 		return nil, err
 	}
 	var welcome api.DirectReply

@@ -43,7 +43,7 @@ func (a admin) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Delta
 	} else if view.Version > req.Since {
 		delta = view.Whole()
 	}
-	return rights.Redact(view, delta), nil
+	return reserveReply(ctx, rights.Redact(view, delta))
 }
 
 func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
@@ -83,9 +83,9 @@ func (a admin) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusRep
 		return nil, err
 	}
 	if status, err := a.catalogStatus(ctx); err == nil {
-		return status, nil
+		return reserveReply(ctx, status)
 	}
-	return a.surveyStatus(ctx, b.Host.View()), nil
+	return reserveReply(ctx, a.surveyStatus(ctx, b.Host.View()))
 }
 
 func (s *Server) catalogStatus(ctx context.Context) (*api.StatusReply, error) {

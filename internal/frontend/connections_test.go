@@ -37,7 +37,7 @@ func TestAnHTTPCallerThatStallsIsHungUpOn(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			listener, server := bufconn.Listen(1<<16), s.newHTTPServer()
-			go func() { _ = server.Serve(listener) }()
+			go func() { _ = server.Serve(s.connections.Listen(listener)) }()
 			defer server.Close()
 			conn, err := listener.Dial()
 			must(t, err)

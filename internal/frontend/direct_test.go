@@ -16,11 +16,20 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
-	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/metrics"
+	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	testMemory = 32 << 20
+	// share is what one account may hold of it.
+	share = testMemory * 3 / 4
+	// tooManyGets do not fit in that.
+	tooManyGets = share/requestBytes + 3
 )
 
 // heldHost keeps requests until the test answers them.
@@ -28,6 +37,8 @@ type heldHost struct {
 	Host
 	mu   sync.Mutex
 	held []func(*wire.Reply)
+	// cancelled is as long as held.
+	cancelled []func() bool
 	// leaderless makes the node's own calls fail.
 	leaderless bool
 }
@@ -44,10 +55,10 @@ func (*heldHost) Started() bool { return true }
 
 func (*heldHost) View() *topology.View { return &topology.View{Cluster: 7, Version: 1} }
 
-func (h *heldHost) Submit(_ uint32, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
+func (h *heldHost) Submit(_ uint32, _ *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.held = append(h.held, respond)
+	h.held, h.cancelled = append(h.held, respond), append(h.cancelled, cancelled)
 }
 
 func (h *heldHost) answerAll(record []byte) {
@@ -60,7 +71,7 @@ func (h *heldHost) answerAllWith(reply *wire.Reply) {
 	for _, respond := range h.held {
 		respond(reply)
 	}
-	h.held = nil
+	h.held, h.cancelled = nil, nil
 }
 
 func must(t *testing.T, err error) {
@@ -75,7 +86,7 @@ func listenAndServe(t *testing.T) (*Server, [2]string) {
 	log := slog.New(slog.DiscardHandler)
 	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log)
 	must(t, err)
-	s := New(Config{Transport: links, Log: log})
+	s := New(Config{Transport: links, Log: log, Memory: quota.NewPool(testMemory)})
 	var listeners [2]net.Listener
 	for i := range listeners {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -87,6 +98,7 @@ func listenAndServe(t *testing.T) (*Server, [2]string) {
 	t.Cleanup(func() {
 		s.Stop(context.Background())
 		must(t, <-served)
+		links.Close()
 	})
 	return s, [2]string{listeners[0].Addr().String(), listeners[1].Addr().String()}
 }
@@ -137,22 +149,32 @@ func wantCode(t *testing.T, err error, code api.Error_Code) {
 
 func TestAFullStreamRefusesRequestsButAnswersPings(t *testing.T) {
 	host, stream := openDirect(t)
-	refused := ask(t, stream, maxInFlight+3)
-	if len(refused) != 3 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
-		t.Fatalf("got %v", refused)
+	fillWithGets(t, host, func(gets int) []*api.DirectReply { return ask(t, stream, gets) })
+}
+
+func fillWithGets(t *testing.T, host *heldHost, ask func(gets int) []*api.DirectReply) {
+	refused := ask(tooManyGets)
+	taken := tooManyGets - len(refused)
+	if len(refused) < 3 || taken < tooManyGets*9/10 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
+		t.Fatalf("%d of %d were taken", taken, tooManyGets)
 	}
 	host.answerAll(nil)
-	if replies := ask(t, stream, 1); len(replies) != maxInFlight {
-		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), maxInFlight)
+	if replies := ask(1); len(replies) != taken {
+		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), taken)
 	}
+}
+
+// answerWrites gives replies that cannot be refused.
+func (h *heldHost) answerWrites(record []byte) {
+	h.answerAllWith(&wire.Reply{Result: &wire.Reply_Write{Write: &api.WriteReply{Record: record}}})
 }
 
 func TestAClientThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 	host, stream := openDirect(t)
 	record := make([]byte, 256<<10)
-	gets := 2 * maxUnsentBytes / len(record)
+	gets := 2 * testMemory / len(record)
 	ask(t, stream, gets)
-	host.answerAll(record)
+	host.answerWrites(record)
 	for got := 0; got < gets; {
 		in, err := stream.Recv()
 		if err != nil {

@@ -1,12 +1,13 @@
 package frontend
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net/http"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -15,14 +16,16 @@ import (
 	grpcpeer "google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
-	"github.com/ledgerline/ledgerline/internal/network/auth"
-	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/access"
+	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/httpapi"
+	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/quota"
 )
 
 // Every call enters here, by gRPC or by HTTP. Its caller is noted in its context
-// and authenticated before its body is read. The method then calls authorize.
+// and authenticated, and the call is charged to an account (limits.go), before its body
+// is read. The method then calls authorize.
 
 type callerKey struct{}
 
@@ -57,19 +60,39 @@ func (s *Server) authorize(ctx context.Context, table string, right api.Grant_Ri
 }
 
 // door lets a gRPC call in, or says why not.
-type door func(ctx context.Context) (context.Context, error)
+type door func(ctx context.Context, conn *ingress.Conn) (context.Context, error)
 
-func (s *Server) clientsDoor(ctx context.Context) (context.Context, error) {
+func (s *Server) clientsDoor(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
 	var secret string
 	for _, header := range metadata.ValueFromIncomingContext(ctx, "authorization") {
 		secret = bearerSecret(header)
 	}
 	ctx = s.withCaller(withGRPCOrigin(ctx), certs.RoleOf(connectionOf(ctx)), secret)
-	_, _, err := s.authorize(ctx, auth.AllTables, api.Grant_NONE)
-	return ctx, err
+	return s.enter(ctx, conn, api.Grant_NONE)
 }
 
-func (s *Server) nodesDoor(ctx context.Context) (context.Context, error) {
+// enter lets in a caller that has a right on all tables, and room for another call.
+func (s *Server) enter(ctx context.Context, conn *ingress.Conn, right api.Grant_Right) (context.Context, error) {
+	b, _, err := s.authorize(ctx, access.AllTables, right)
+	if err != nil {
+		return nil, err
+	}
+	account, full := s.admit(ctx, b, conn)
+	if full != nil {
+		return nil, full
+	}
+	return s.begin(ctx, account)
+}
+
+// openDoor asks for no credentials. A call on an admitted connection is charged to whoever that belongs to.
+func (s *Server) openDoor(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
+	if s.isStranger(conn) {
+		return ctx, nil
+	}
+	return s.begin(ctx, conn.Account())
+}
+
+func (s *Server) nodesDoor(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
 	ctx = withGRPCOrigin(ctx)
 	refusal := s.checkCertificate(ctx)
 	if s.TLS != nil && certs.RoleOf(connectionOf(ctx)) != certs.Node {
@@ -78,6 +101,7 @@ func (s *Server) nodesDoor(ctx context.Context) (context.Context, error) {
 	if refusal != nil {
 		return nil, s.refuse(ctx, refusal)
 	}
+	conn.AdmitNode()
 	return ctx, nil
 }
 
@@ -106,44 +130,6 @@ func bearerSecret(header string) string {
 	return header // It matches no key, which is better than to be ignored.
 }
 
-// registrar puts every method of a service behind a door.
-type registrar struct {
-	*Server
-	enter door
-}
-
-func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
-	desc := *service
-	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
-	for i, m := range service.Methods {
-		desc.Methods[i].Handler = r.unary(m.Handler, "/"+service.ServiceName+"/"+m.MethodName == api.Records_Write_FullMethodName)
-	}
-	for i, m := range service.Streams {
-		desc.Streams[i].Handler = r.streaming(m.Handler)
-	}
-	r.grpc.RegisterService(&desc, impl)
-}
-
-func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHandler {
-	return func(impl any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		ctx, err := r.enter(ctx)
-		if err == nil {
-			if full := r.admit(); full != nil {
-				err = full
-			}
-		}
-		if err != nil {
-			return nil, grpcutil.ToStatus(turnAway(err, func() bool {
-				var write api.WriteRequest
-				return writes && (decode(receive, &write) != nil || write.Retry)
-			}))
-		}
-		defer r.leave()
-		reply, err := handler(impl, ctx, func(req any) error { return decode(receive, req) }, nil)
-		return reply, grpcutil.ToStatus(err)
-	}
-}
-
 // turnAway words a refusal at the door. One that invites another try must not
 // tell the retry of a write that nothing was written: an earlier try may have been.
 func turnAway(err error, isRetry func() bool) error {
@@ -152,35 +138,6 @@ func turnAway(err error, isRetry func() bool) error {
 		return e.InDoubt()
 	}
 	return err
-}
-
-func (r registrar) streaming(handler grpc.StreamHandler) grpc.StreamHandler {
-	return func(impl any, stream grpc.ServerStream) error {
-		ctx, err := r.enter(stream.Context())
-		if err == nil {
-			err = handler(impl, enteredStream{stream, ctx})
-		}
-		return grpcutil.ToStatus(err)
-	}
-}
-
-type enteredStream struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (s enteredStream) Context() context.Context { return s.ctx }
-
-// decode receives a request. Left to gRPC, a malformed one would be "internal".
-func decode(receive func(any) error, req any) error {
-	var data grpcutil.Raw
-	if err := receive(&data); err != nil {
-		return err
-	}
-	if err := grpcutil.Decode(data, req); err != nil {
-		return api.Errorf(api.Error_INVALID, "the request is malformed protobuf: %v", err)
-	}
-	return nil
 }
 
 // guard is the door for HTTP. It lets in those who have a right on all tables.
@@ -192,17 +149,45 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 			secret = bearerSecret(r.Header.Get("Authorization"))
 		}
 		ctx := s.withCaller(withOrigin(r.Context(), r.RemoteAddr, r.URL.Path, r.TLS), certs.RoleOf(r.TLS), secret)
-		isRetry := func() bool { return httpapi.IsRetry(r) }
-		if _, _, err := s.authorize(ctx, auth.AllTables, right); err != nil {
+		ctx, err := s.enter(ctx, connOf(r), right)
+		if err == nil {
+			defer reservationOf(ctx).Release()
+			w.Header().Del("Connection")
+			err = reserveBody(r, reservationOf(ctx))
+		}
+		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline: give an API key as the password"`)
-			httpapi.Refuse(w, turnAway(err, isRetry))
+			httpapi.Refuse(w, turnAway(err, func() bool { return httpapi.MayRetry(r) }))
 			return
 		}
-		if err := s.admit(); err != nil {
-			httpapi.Refuse(w, turnAway(err, isRetry))
-			return
-		}
-		defer s.leave()
+		s.calls.Add(1)
+		defer s.calls.Add(-1)
 		next(w, r.WithContext(ctx))
 	}
+}
+
+// reserveBody makes room for a request's body. One whose length is not announced is read here, as far as there is room.
+func reserveBody(r *http.Request, memory *quota.Reservation) error {
+	// Reading a body and decoding its JSON make a copy more than gRPC does.
+	const httpCopies, pieceBytes = copies + 1, 16 << 10
+	if r.ContentLength >= 0 {
+		if !memory.Grow(httpCopies * int(min(r.ContentLength, httpapi.MaxBodyBytes))) {
+			return noMemory()
+		}
+		return nil
+	}
+	var read bytes.Buffer
+	defer func() { r.Body = io.NopCloser(io.MultiReader(&read, r.Body)) }()
+	for read.Len() <= httpapi.MaxBodyBytes {
+		n, err := io.CopyN(&read, r.Body, pieceBytes)
+		switch {
+		case !memory.Grow(httpCopies * int(n)):
+			return noMemory()
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return api.Errorf(api.Error_INVALID, "the body could not be read to its end")
+		}
+	}
+	return nil
 }

@@ -3,7 +3,6 @@ package frontend
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -18,8 +17,7 @@ func TestANodeThatIsStartingDoesNotDenyAnEarlierTry(t *testing.T) {
 		if grpcutil.FromStatus(err).GetCode() != want {
 			t.Errorf("gRPC, retry %t: %v", retry, err)
 		}
-		body, reply := fmt.Sprintf(`{"record": {"id": 1}, "request_id": "r", "retry": %t}`, retry), httptest.NewRecorder()
-		s.http.Handler.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/v1/tables/t/put", strings.NewReader(body)))
+		reply := serveHTTP(t, s, http.MethodPost, "/v1/tables/t/put", fmt.Sprintf(`{"record": {"id": 1}, "request_id": "r", "retry": %t}`, retry))
 		if !strings.Contains(reply.Body.String(), `"`+want.Name()+`"`) {
 			t.Errorf("HTTP, retry %t: %s", retry, reply.Body)
 		}

@@ -2,15 +2,29 @@ package frontend
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/access"
+	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/poller"
+	"github.com/ledgerline/ledgerline/internal/quota"
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
-// serveFramed is the hot path: a guest on a framed connection, which the
+// messagesPerPoll bounds how long one guest keeps the node's loop.
+const messagesPerPoll = 256
+
+// framedGuest is the hot path: a guest on a framed connection, which the
 // node's loop reads and writes. No goroutine wakes for a request.
+type framedGuest struct {
+	guest
+	conn *transport.GuestConn
+	// arriving is what has been reserved for the message that is coming in.
+	arriving int
+}
+
 func (s *Server) serveFramed(conn *transport.GuestConn) {
 	var hello api.DirectHello
 	if conn.ReceiveGreeting(&hello) != nil {
@@ -20,22 +34,69 @@ func (s *Server) serveFramed(conn *transport.GuestConn) {
 	ctx, end := context.WithCancelCause(s.withCaller(ctx, certs.RoleOf(conn.TLS), hello.ApiKey))
 	defer end(nil)
 	conn.EndWhenRevoked(ctx, end)
-	g := &guest{outbox: conn.Outbox, enqueue: conn.Put, end: end}
-	if err := s.admitGuest(ctx, g, api.ClusterName(hello.Cluster)); err != nil {
-		_ = conn.SendGreeting(&api.DirectReply{Error: shard.AsError(err)})
+	g := &framedGuest{conn: conn}
+	g.outbox, g.enqueue, g.queuedSize, g.end = conn.Outbox, conn.Put, framed.Size, end
+	if err := s.welcomeFramed(ctx, g, &hello); err != nil {
+		_ = conn.SendGreeting(&api.DirectReply{Error: err})
 		return
 	}
-	defer s.guests.Add(-1)
-	if conn.SendGreeting(&api.DirectReply{}) != nil {
-		return
+	defer g.leave()
+	conn.Screen, conn.Written = g.screen, g.noteWritten
+	if conn.SendGreeting(&api.DirectReply{}) == nil {
+		_ = conn.Serve(ctx, g.read) // However it ends, the client sends again what is unanswered.
 	}
-	// However it ends, the client sends again what is unanswered.
-	_ = conn.Serve(ctx, maxRequestBytes, func(message []byte) error {
-		req := &api.DirectRequest{} // It points into the message, and shards keep parts of it.
-		err := req.UnmarshalVTUnsafe(message)
-		if err == nil {
-			g.submit(req)
+}
+
+func (s *Server) welcomeFramed(ctx context.Context, g *framedGuest, hello *api.DirectHello) *api.Error {
+	b, _, err := s.authorize(ctx, access.AllTables, api.Grant_NONE)
+	if err != nil {
+		return shard.AsError(err)
+	}
+	g.gateway = hello.Gateway && (s.TLS == nil || certs.RoleOf(g.conn.TLS) == certs.Node)
+	if g.gateway {
+		g.conn.Ingress.AdmitNode()
+		return s.welcome(ctx, b, &g.guest, api.ClusterName(hello.Cluster))
+	}
+	account, full := s.admit(ctx, b, g.conn.Ingress)
+	if full != nil {
+		return full
+	}
+	return s.welcome(quota.NewContext(ctx, account), b, &g.guest, api.ClusterName(hello.Cluster))
+}
+
+// read runs on the node's loop.
+func (g *framedGuest) read() error {
+	for range messagesPerPoll {
+		if wait := g.takeWait(); wait > 0 {
+			return poller.Pause(wait)
 		}
-		return err
-	})
+		message, err := g.conn.Receive(maxRequestBytes)
+		if errors.Is(err, framed.ErrSkipped) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if g.arriving > 0 {
+			g.buffered.Shrink(g.arriving)
+			g.arriving = 0
+		}
+		if err := g.receive(message); err != nil {
+			return err
+		}
+	}
+	return poller.Pause(0)
+}
+
+// screen refuses a large message by its size alone, or reserves room for it.
+func (g *framedGuest) screen(size int, start []byte) bool {
+	err := checkSize(size, 0)
+	if err == nil && !g.buffered.Grow(size) {
+		err = noMemory()
+	}
+	if err != nil {
+		g.turnAway(idOf(start), size, err)
+		return false
+	}
+	g.arriving = size
+	return true
 }

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
-	"github.com/ledgerline/ledgerline/internal/network/framed"
-	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
-	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/metrics"
+	"github.com/ledgerline/ledgerline/internal/outbox"
+	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -98,23 +100,16 @@ func (g fakeGuest) ends() int64 {
 
 func TestAFullFramedConnectionRefusesRequestsButAnswersPings(t *testing.T) {
 	_, host, address := serveGuests(t)
-	g := admitted(t, address)
-	if refused := g.ask(maxInFlight + 3); len(refused) != 3 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
-		t.Fatalf("got %v", refused)
-	}
-	host.answerAll(nil)
-	if replies := g.ask(1); len(replies) != maxInFlight {
-		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), maxInFlight)
-	}
+	fillWithGets(t, host, admitted(t, address).ask)
 }
 
 func TestAGuestThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 	_, host, address := serveGuests(t)
 	g, record := admitted(t, address), make([]byte, 256<<10)
-	g.ask(4 * maxUnsentBytes / len(record))
-	host.answerAll(record)
+	g.ask(4 * testMemory / len(record))
+	host.answerWrites(record)
 	admitted(t, address).ask(0)
-	if n := g.ends(); n > 3*maxUnsentBytes {
+	if n := g.ends(); n > 3*testMemory {
 		t.Errorf("%d bytes were kept", n)
 	}
 }
@@ -122,7 +117,7 @@ func TestAGuestThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 func TestAGuestThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T) {
 	_, host, address := serveGuests(t)
 	g, row := admitted(t, address), make([]byte, 256<<10)
-	pages := 4 * maxUnsentBytes / len(row)
+	pages := 4 * testMemory / len(row)
 	g.ask(pages)
 	host.answerAllWith(&wire.Reply{Result: &wire.Reply_Query{Query: &api.QueryReply{Records: [][]byte{row}}}})
 	replies := g.ask(0)
@@ -145,37 +140,40 @@ func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
 }
 
 func TestAGuestIsToldWhyItIsRefused(t *testing.T) {
-	s, _, address := serveGuests(t)
-	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).greet(8)), api.Error_UNAVAILABLE)
-	s.guests.Store(guestLimit())
-	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).greet(7)), api.Error_OVERLOADED)
+	var address string
+	limitFiles(t, 512, func() { _, _, address = serveGuests(t) })
+	wantCode(t, rpc.ToStatus(dialAs(t, address, framed.FromClient).greet(8)), api.Error_UNAVAILABLE)
+	for range 512 / 2 * 3 / 4 {
+		admitted(t, address)
+	}
+	wantCode(t, rpc.ToStatus(dialAs(t, address, framed.FromClient).greet(7)), api.Error_OVERLOADED)
+}
+
+// limitFiles lowers the open-file limit only while a server is made, so that the test itself has files to spare.
+func limitFiles(t *testing.T, to uint64, makeServer func()) {
+	var files syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: to, Max: files.Max}))
+	defer func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)) }()
+	makeServer()
 }
 
 // Otherwise strangers could take the files that the storage needs.
-func TestConnectionsThatHaveNotGreetedAreLimited(t *testing.T) {
-	const limit = 128
-	var files syscall.Rlimit
-	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 4 * limit, Max: files.Max}))
-	defer func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)) }()
-
+func TestConnectionsThatHaveNotGreetedMakeWay(t *testing.T) {
+	const limit = 64
 	for name, from := range map[string]byte{"nodes": framed.FromNode, "clients": framed.FromClient} {
 		t.Run(name, func(t *testing.T) {
-			_, _, address := serveGuests(t)
-			var last fakeGuest
+			var address string
+			limitFiles(t, 8*limit, func() { _, _, address = serveGuests(t) })
+			began, first := time.Now(), dialAs(t, address, from)
 			for range limit {
-				last = dialAs(t, address, from)
+				dialAs(t, address, from)
 			}
-			extra := dialAs(t, address, framed.FromClient)
-			must(t, extra.SendGreeting(&api.DirectHello{Cluster: 7}))
-			// A slow machine can hide a missing limit here, but cannot fail the test.
-			must(t, extra.raw.SetDeadline(time.Now().Add(100*time.Millisecond)))
-			if _, err := extra.raw.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Fatalf("a connection over the limit did not wait: %v", err)
+			admitted(t, address).ask(0)
+			first.ends()
+			if time.Since(began) >= ingress.StrangerTimeout {
+				t.Skip("the machine was too slow to tell making way from running out of time")
 			}
-			must(t, last.raw.Close())
-			must(t, extra.raw.SetDeadline(time.Now().Add(time.Minute)))
-			extra.reply()
 		})
 	}
 }
@@ -187,13 +185,14 @@ func FuzzDirectRequest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		req, host := &api.DirectRequest{}, &heldHost{}
-		if req.UnmarshalVTUnsafe(message) != nil {
+		if req.UnmarshalVTUnsafe(message) != nil || req.Cancel {
 			return
 		}
 		replies := 0
 		s := &guest{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
-		s.caller.Trusted = true
-		s.submit(req)
+		s.caller.Trusted, s.queuedSize, s.open = true, framed.Size, map[uint64]*request{}
+		s.throttle = &throttle{emptyAt: map[quota.Account]time.Time{}}
+		must(t, s.receive(message))
 		if host.answerAll(nil); replies != 1 {
 			t.Errorf("%v got %d replies", req, replies)
 		}

@@ -15,10 +15,8 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
@@ -28,28 +26,26 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/frontend/audit"
-	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
-	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/audit"
+	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/metrics"
+	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/topology"
+	"github.com/ledgerline/ledgerline/internal/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 const (
-	// maxConnections is for each of gRPC, HTTP and frames. Further ones wait to be accepted.
-	maxConnections = 16384
-	// maxCalls bounds the unary calls and HTTP requests in progress.
-	maxCalls                = 16384
-	maxGuests               = 8192 // Direct streams and framed connections
 	maxStreamsPerConnection = 4096
 	maxRequestBytes         = 8 << 20
-	// flowWindow is fixed, which spares the pings that gRPC would size it by.
-	flowWindow       = 16 << 20
-	handshakeTimeout = 10 * time.Second
-	idleTimeout      = 2 * time.Minute
-	drainPoll        = 5 * time.Millisecond
+	// The windows are fixed, which spares the pings that gRPC would size them by. A stream's is what its
+	// caller may send unasked: gRPC widens it for a message that is being read.
+	connWindow, streamWindow = 16 << 20, 64 << 10
+	handshakeTimeout         = 10 * time.Second
+	idleTimeout              = 2 * time.Minute
+	drainPoll                = 5 * time.Millisecond
 )
 
 // Host is what a server needs of the replica host.
@@ -84,7 +80,10 @@ type Config struct {
 	Certs    *certs.Credentials
 	Dir      string
 	AuditLog *audit.Log
-	Log      *slog.Logger
+	// MemoryBytes is the node's, and bounds its connections. Memory is the part that calls may hold.
+	MemoryBytes int64
+	Memory      *quota.Pool
+	Log         *slog.Logger
 }
 
 // Server serves one node.
@@ -93,8 +92,11 @@ type Server struct {
 	backend  atomic.Pointer[Backend]
 	serving  atomic.Bool
 	stopping atomic.Bool
-	calls    atomic.Int64
-	guests   atomic.Int64
+	// calls counts the unary calls and HTTP requests in progress, for Stop to wait for.
+	calls atomic.Int64
+
+	connections *ingress.Registry
+	throttle    throttle
 
 	// These are closed by Attach, and after that by ShareRevocations.
 	hasBackend, askedPeers chan struct{}
@@ -110,16 +112,17 @@ type Server struct {
 
 // New returns a server that has no backend yet.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, health: health.NewServer()}
+	s := &Server{Config: cfg, health: health.NewServer(), connections: ingress.NewRegistry(connectionLimits(cfg.MemoryBytes))}
+	s.throttle.emptyAt = map[quota.Account]time.Time{}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.hasBackend, s.askedPeers = make(chan struct{}), make(chan struct{})
 	s.Transport.OnRefusal(s.refuseHandshake)
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.grpcCredentials()),
-		grpc.ForceServerCodecV2(grpcutil.Codec{}),
-		grpc.MaxRecvMsgSize(maxRequestBytes),
+		grpc.ForceServerCodecV2(rpc.Codec{}),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(flowWindow), grpc.StaticConnWindowSize(flowWindow),
+		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		// This only frees what a vanished caller holds. Callers watch for themselves.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
@@ -129,8 +132,12 @@ func New(cfg Config) *Server {
 	api.RegisterAdminServer(registrar{s, s.clientsDoor}, audited{admin{Server: s}})
 	wire.RegisterPeerServer(registrar{s, s.nodesDoor}, peer{Server: s})
 	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	grpc_health_v1.RegisterHealthServer(s.grpc, s.health)
-	reflection.Register(s.grpc)
+	grpc_health_v1.RegisterHealthServer(registrar{s, s.openDoor}, s.health)
+	if s.TLS == nil {
+		reflection.Register(registrar{s, s.openDoor})
+	} else {
+		reflection.Register(registrar{s, s.clientsDoor}) // Its replies are too large to give to strangers.
+	}
 	s.http = s.newHTTPServer()
 	return s
 }
@@ -143,13 +150,19 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = netutil.LimitListener(s.Transport.Divert(grpcListener, s.TLS, connectionLimit(), s.serveFramed), connectionLimit())
-	httpListener = netutil.LimitListener(httpListener, connectionLimit())
+	grpcListener = s.Transport.Divert(s.connections.Listen(grpcListener), s.TLS, s.serveFramed)
+	httpListener = s.connections.Listen(httpListener)
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)
 	}
 	var g errgroup.Group
+	serving, stop := context.WithCancel(context.Background())
 	g.Go(func() error {
+		s.sweep(serving)
+		return nil
+	})
+	g.Go(func() error {
+		defer stop()
 		defer s.http.Close()
 		return except(grpc.ErrServerStopped, s.grpc.Serve(grpcListener))
 	})
@@ -161,15 +174,6 @@ func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
 		return err
 	})
 	return g.Wait()
-}
-
-// connectionLimit leaves files for the storage, which stops the node if it cannot open one.
-func connectionLimit() int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return maxConnections
-	}
-	return int(min(maxConnections, files.Cur/4))
 }
 
 // Withdraw tells load balancers to look elsewhere. The node still serves.
@@ -206,17 +210,6 @@ func (s *Server) attached() (*Backend, error) {
 	}
 	return nil, api.Errorf(api.Error_UNAVAILABLE, "this node is starting; ask again")
 }
-
-// admit counts a call in, unless there are too many. An admitted call must leave.
-func (s *Server) admit() *api.Error {
-	if s.calls.Add(1) > maxCalls {
-		s.leave()
-		return overloaded("this node has too many calls in progress")
-	}
-	return nil
-}
-
-func (s *Server) leave() { s.calls.Add(-1) }
 
 func overloaded(why string) *api.Error {
 	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", why)

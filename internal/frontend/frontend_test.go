@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -15,14 +17,38 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
-// The tests of the node-wide limits count all but the last place as taken, and fill that one for real.
+// loopback is the account of every caller in these tests.
+var loopback = quota.OfAddress(netip.MustParseAddr("127.0.0.1"))
 
-func serveHTTP(s *Server, method, path, body string) *httptest.ResponseRecorder {
+// leaveRoom takes all but so many bytes of that account's share.
+func leaveRoom(s *Server, bytes int) { new(s.Memory.For(loopback)).Overdraw(share - bytes) }
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited a minute for %s", what)
+		}
+	}
+}
+
+// serveHTTP gives a request to the handler, as from a connection of its own.
+func serveHTTP(t *testing.T, s *Server, method, path, body string) *httptest.ResponseRecorder {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer l.Close()
+	caller, err := net.Dial("tcp", l.Addr().String())
+	must(t, err)
+	defer caller.Close()
+	conn, err := s.connections.Listen(l).Accept()
+	must(t, err)
+	defer conn.Close()
 	reply := httptest.NewRecorder()
-	s.http.Handler.ServeHTTP(reply, httptest.NewRequest(method, path, strings.NewReader(body)))
+	s.http.Handler.ServeHTTP(reply, httptest.NewRequestWithContext(s.http.ConnContext(t.Context(), conn), method, path, strings.NewReader(body)))
 	return reply
 }
 
@@ -35,23 +61,22 @@ func TestAFullNodeRefusesCallsUntilOneEnds(t *testing.T) {
 			if e := grpcutil.FromStatus(err); e.GetCode() != want || e.GetRetryAfterMs() == 0 {
 				t.Errorf("gRPC, retry %t: got %v, want %s and a time to wait", retry, err, want.Name())
 			}
-			reply := serveHTTP(s, http.MethodPost, "/v1/tables/t/put", fmt.Sprintf(`{"record": {"id": 1}, "request_id": "r", "retry": %t}`, retry))
+			reply := serveHTTP(t, s, http.MethodPost, "/v1/tables/t/put", fmt.Sprintf(`{"record": {"id": 1}, "request_id": "r", "retry": %t}`, retry))
 			if !strings.Contains(reply.Body.String(), `"`+want.Name()+`"`) || reply.Header().Get("Retry-After") == "" {
 				t.Errorf("HTTP, retry %t: got %v %s, want %s and a time to wait", retry, reply.Header(), reply.Body, want.Name())
 			}
 		}
-		if reply := serveHTTP(s, http.MethodGet, "/healthz", ""); reply.Code != http.StatusOK {
+		if reply := serveHTTP(t, s, http.MethodGet, "/healthz", ""); reply.Code != http.StatusOK {
 			t.Errorf("a full node is alive, but says %s", reply.Body)
 		}
 		w.WriteHeader(http.StatusNoContent)
 	}
 	s.Attach(Backend{Host: &heldHost{}, Pages: http.HandlerFunc(page)})
-	s.calls.Store(maxCalls - 1)
-	defer s.calls.Store(0) // or Stop would wait for them
+	leaveRoom(s, callBytes+1<<10)
 
 	// The second round shows that neither calls nor refusals keep a place, or free one too many.
 	for range 2 {
-		if reply := serveHTTP(s, http.MethodGet, "/page", ""); reply.Code != http.StatusNoContent {
+		if reply := serveHTTP(t, s, http.MethodGet, "/page", ""); reply.Code != http.StatusNoContent {
 			t.Fatalf("the last call that fits got %d %s", reply.Code, reply.Body)
 		}
 		// Only a call that is let in is found to be malformed.
@@ -62,7 +87,7 @@ func TestAFullNodeRefusesCallsUntilOneEnds(t *testing.T) {
 func TestAFullNodeRefusesStreamsUntilOneEnds(t *testing.T) {
 	s, conn := startServer(t)
 	s.Attach(Backend{Host: &heldHost{}})
-	s.guests.Store(guestLimit() - 1)
+	leaveRoom(s, callBytes+streamWindow+1<<10)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	finish := func(stream api.Records_DirectClient) error {
@@ -94,7 +119,7 @@ func (n zeros) MarshalVT() ([]byte, error) { return make([]byte, n), nil }
 func TestARequestOverTheSizeLimitIsRefusedUnread(t *testing.T) {
 	s, conn := startServer(t)
 	s.Attach(Backend{Host: &heldHost{}})
-	// Only a request that is read is found to be malformed.
+	// Up to the limit it is the node that refuses, and beyond it the protocol.
 	for size, want := range map[zeros]codes.Code{8 << 20: codes.InvalidArgument, 8<<20 + 1: codes.ResourceExhausted} {
 		if err := conn.Invoke(t.Context(), api.Records_Get_FullMethodName, size, &api.GetReply{}); status.Code(err) != want {
 			t.Errorf("a call of %d bytes: got %v, want %v", size, err, want)

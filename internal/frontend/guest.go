@@ -1,115 +1,305 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
-	"github.com/ledgerline/ledgerline/internal/network/auth"
-	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/access"
+	"github.com/ledgerline/ledgerline/internal/metrics"
+	"github.com/ledgerline/ledgerline/internal/outbox"
+	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The bounds on one guest. A lane never waits for a client.
 const (
-	// Beyond these, requests are refused as overloaded.
-	maxInFlight      = 16384
-	maxInFlightBytes = 64 << 20
-	// With this much unsent, pages give way to refusals. Were it cut off instead, a guest
-	// that reads too slowly would ask for them all again at once, and never get through.
-	maxUnsentPageBytes = 16 << 20
-	// With this much unsent, all its replies are dropped, and it is cut off.
-	maxUnsentBytes = 64 << 20
+	// maxDirectBytes is several times the largest record. A longer request is refused undecoded.
+	maxDirectBytes = 2<<20 + 4<<10
+	// A shorter one than this is decoded without a count of its fields.
+	uncountedBytes = 256
+	// A longer reply to a read gives way to a refusal if its account has no room. Were it cut off
+	// instead, a guest that reads too slowly would ask for them all again at once, and never get through.
+	smallReplyBytes = 1 << 10
+	// A guest with more unsent than this is cut off once its account has used up its overdraft.
+	backlogBytes = 64 << 10
 )
 
+var directRequest = new(api.DirectRequest).ProtoReflect().Descriptor()
+
 // guest is a client that routes by itself, so each of its requests goes straight to a shard.
-// It comes by a framed connection (framed.go), or by a gRPC stream (direct.go).
+// It comes by a framed connection (framed.go), or by a gRPC stream (direct.go). A lane never waits for it.
 type guest struct {
 	host     Host
 	requests *metrics.Requests
-	caller   auth.Caller
+	memory   *quota.Pool
+	throttle *throttle
+	caller   access.Caller
+	account  quota.Account
+	// gateway marks a node's own client. It names an account in each request, and
+	// is never made to wait, since that would hold up all of its callers for one.
+	gateway bool
 	// refuse notes a refusal in the audit log, and returns it.
 	refuse func(*api.Error) *api.Error
 	outbox *outbox.Queue
-	// enqueue has a reply of some size written into the outbox.
-	enqueue func(size int, fill func(message []byte))
-	end     context.CancelCauseFunc
+	// enqueue has a reply of some size written into the outbox, where it takes queuedSize.
+	enqueue    func(size int, fill func(message []byte))
+	queuedSize func(size int) int
+	end        context.CancelCauseFunc
 
-	inFlight, inFlightBytes atomic.Int64
-	// cutOff frees a slow client's replies at once, though their sender may be stuck.
-	cutOff atomic.Bool
+	// buffered is charged with the replies that are not yet sent, and a large message that is coming in.
+	buffered quota.Reservation
+	// queued counts the bytes that have gone into the outbox, and is under its lock.
+	queued   int
+	inFlight atomic.Int64
+	// waitUntil, unless nil, is when the guest may be read again.
+	waitUntil atomic.Pointer[time.Time]
+	// gone cancels its requests, and drops their replies.
+	gone atomic.Bool
+
+	mu   sync.Mutex
+	open map[uint64]*request // by id; of several with one id, the last
+	// A gateway's large replies are charged to their own accounts instead, or one of them could fill its outbox.
+	unsent  []unsentReply // oldest first
+	written int
 }
 
-func guestLimit() int64 { return int64(min(maxGuests, connectionLimit())) }
+type unsentReply struct {
+	// end is what written is once the reply has been.
+	end, size int
+	memory    *quota.Reservation
+}
 
-// admitGuest counts a guest in, unless it fails. Its caller counts it out.
-func (s *Server) admitGuest(ctx context.Context, into *guest, clustersMeant ...string) error {
-	b, _, err := s.authorize(ctx, auth.AllTables, api.Grant_NONE)
-	if err != nil {
-		return err
-	}
+// request is one that the host has.
+type request struct {
+	guest     *guest
+	id        uint64
+	size      int
+	write     bool
+	account   quota.Account
+	memory    quota.Reservation
+	timer     metrics.Timer
+	cancelled atomic.Bool
+}
+
+// welcome readies a guest whose caller has been authorized. If it succeeds, the guest must leave.
+func (s *Server) welcome(ctx context.Context, b *Backend, g *guest, clustersMeant ...string) *api.Error {
 	for _, meant := range clustersMeant {
 		if meant != api.ClusterName(b.Host.View().Cluster) {
 			return api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")
 		}
 	}
-	if s.guests.Add(1) > guestLimit() {
-		s.guests.Add(-1)
-		return overloaded("this node has too many Direct streams and framed connections")
-	}
-	into.host, into.requests, into.caller = b.Host, b.Requests, callerOf(ctx)
-	into.refuse = func(err *api.Error) *api.Error { return s.refuse(ctx, err) }
+	g.host, g.requests, g.memory, g.throttle = b.Host, b.Requests, s.Memory, &s.throttle
+	g.caller, g.account = callerOf(ctx), quota.FromContext(ctx)
+	g.refuse = func(err *api.Error) *api.Error { return s.refuse(ctx, err) }
+	g.buffered, g.open = s.Memory.For(g.account), map[uint64]*request{}
 	return nil
 }
 
-func (g *guest) submit(direct *api.DirectRequest) {
-	id, size := direct.Id, int64(direct.SizeVT())
+// leave frees all that the guest holds. Its requests go at their shards' next tick.
+func (g *guest) leave() {
+	g.gone.Store(true)
+	g.outbox.Discard()
+	g.buffered.Release()
+	g.releaseUnsent(0)
+}
+
+// noteWritten takes word that more of the outbox is with the kernel.
+func (g *guest) noteWritten(bytes int) {
+	if g.gateway {
+		bytes -= g.releaseUnsent(bytes)
+	}
+	g.buffered.Shrink(bytes)
+}
+
+// releaseUnsent returns the size of the large replies that are now written. Once the guest has gone, that is all of them.
+func (g *guest) releaseUnsent(written int) (released int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.written += written
+	for len(g.unsent) > 0 && (g.unsent[0].end <= g.written || g.gone.Load()) {
+		released += g.unsent[0].size
+		g.unsent[0].memory.Release()
+		g.unsent = g.unsent[1:]
+	}
+	return released
+}
+
+// receive takes a serialized request, and keeps it: shards point into it. It returns an error if that is malformed.
+func (g *guest) receive(message []byte) error {
+	fields := 0
+	if len(message) > uncountedBytes {
+		fields = rpc.CountFields(message, directRequest, maxFields)
+	}
+	if err := checkSize(len(message), fields); err != nil {
+		g.turnAway(idOf(message), len(message), err)
+		return nil
+	}
+	direct := &api.DirectRequest{}
+	if err := direct.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	g.submit(direct, len(message), fields)
+	return nil
+}
+
+func checkSize(size, fields int) *api.Error {
+	switch {
+	case size > maxDirectBytes:
+		return api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", size)
+	case fields > maxFields:
+		return tooManyFields()
+	}
+	return nil
+}
+
+func tooManyFields() *api.Error {
+	return api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", maxFields)
+}
+
+// idOf returns the id of a request that is not decoded, if that is its first field, as every encoder makes it.
+func idOf(message []byte) uint64 {
+	const idTag = 1<<3 | byte(protowire.VarintType)
+	if len(message) == 0 || message[0] != idTag {
+		return 0
+	}
+	id, _ := protowire.ConsumeVarint(message[1:])
+	return id
+}
+
+func (g *guest) submit(direct *api.DirectRequest, size, fields int) {
 	req, err := shardRequest(direct)
 	if req != nil {
-		err = g.refusal(direct)
+		// This is asked anew each time, so that a revoked key is refused before its connections are closed.
+		if err = g.caller.CheckDirect(g.host.View(), direct); err != nil {
+			err = g.refuse(err)
+		}
+	}
+	switch {
+	case err != nil:
+		g.turnAway(direct.Id, size, err)
+	case req != nil:
+		g.start(direct, req, size, fields)
+	case direct.Cancel:
+		g.cancel(direct.Id)
+		g.waste(pingCost + time.Duration(size)*byteCost)
+	default:
+		g.inFlight.Add(1)
+		g.put(&api.DirectReply{Id: direct.Id}, 0)
+		g.waste(pingCost + time.Duration(size)*byteCost)
+	}
+}
+
+func (g *guest) start(direct *api.DirectRequest, req *wire.Request, size, fields int) {
+	r := &request{guest: g, id: direct.Id, size: size, write: direct.Write != nil, account: g.account}
+	if g.gateway {
+		r.account = quota.Account(direct.Account)
+	}
+	req.Account, r.memory = uint64(r.account), g.memory.For(r.account)
+	if !r.memory.Grow(requestBytes + 2*size + fields*fieldBytes) { // A shard makes one copy: a command, or a plan.
+		g.turnAway(r.id, size, noMemory())
+		return
 	}
 	g.inFlight.Add(1)
-	if req == nil || err != nil {
-		g.put(&api.DirectReply{Id: id, Error: err})
+	g.mu.Lock()
+	g.open[r.id] = r
+	g.mu.Unlock()
+	r.timer = g.requests.Start(req)
+	g.host.Submit(direct.Shard, req, r.abandoned, r.respond)
+}
+
+func (g *guest) cancel(id uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if r := g.open[id]; r != nil {
+		r.cancelled.Store(true)
+	}
+}
+
+func (r *request) abandoned() bool { return r.cancelled.Load() || r.guest.gone.Load() }
+
+func (r *request) respond(reply *wire.Reply) {
+	g := r.guest
+	g.mu.Lock()
+	if g.open[r.id] == r {
+		delete(g.open, r.id)
+	}
+	g.mu.Unlock()
+	r.memory.Release()
+	g.waste(wasteOf(r.size, r.write, reply.Error))
+	r.timer.Stop(g.put(&api.DirectReply{
+		Id: r.id, Error: reply.Error, Write: reply.GetWrite(), Get: reply.GetGet(), Scan: reply.GetScan(), Query: reply.GetQuery(),
+	}, r.account))
+}
+
+// turnAway refuses a request that no shard has seen.
+func (g *guest) turnAway(id uint64, size int, err *api.Error) {
+	g.inFlight.Add(1)
+	g.put(&api.DirectReply{Id: id, Error: err}, 0)
+	g.waste(refusalOf(size))
+}
+
+func (g *guest) waste(cost time.Duration) {
+	if cost == 0 || g.gateway {
 		return
 	}
-	g.inFlightBytes.Add(size)
-	timer := g.requests.Start(req)
-	g.host.Submit(direct.Shard, req, nil, func(r *wire.Reply) {
-		g.inFlightBytes.Add(-size)
-		if (r.GetQuery() != nil || r.GetScan() != nil) && g.outbox.Bytes() >= maxUnsentPageBytes {
-			r = &wire.Reply{Error: overloaded("this connection reads its replies too slowly")}
+	now := time.Now()
+	if wait := g.throttle.charge(g.account, cost, now); wait > 0 {
+		g.waitUntil.Store(new(now.Add(wait)))
+	}
+}
+
+// takeWait returns how long the guest must now go unread.
+func (g *guest) takeWait() time.Duration {
+	if g.waitUntil.Load() == nil {
+		return 0
+	}
+	return time.Until(*g.waitUntil.Swap(nil))
+}
+
+// put serializes a reply straight into the next batch, and returns the error that the client is told.
+func (g *guest) put(reply *api.DirectReply, account quota.Account) *api.Error {
+	if g.gone.Load() {
+		return reply.Error
+	}
+	size := reply.SizeVT()
+	queued := g.queuedSize(size)
+	var own *quota.Reservation
+	if size > smallReplyBytes && reply.Write == nil && reply.Error == nil {
+		if g.gateway && size > backlogBytes {
+			own = new(g.memory.For(account))
 		}
-		timer.Stop(r.Error)
-		g.put(&api.DirectReply{Id: id, Error: r.Error, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()})
-	})
-}
-
-func (g *guest) refusal(req *api.DirectRequest) *api.Error {
-	if g.inFlight.Load() >= maxInFlight || g.inFlightBytes.Load() >= maxInFlightBytes {
-		return overloaded("this connection has too many requests in flight")
-	}
-	// This is asked anew each time, so that revoking a key also stops the guests that have it.
-	if err := g.caller.CheckDirect(g.host.View(), req); err != nil {
-		return g.refuse(err)
-	}
-	return nil
-}
-
-// put serializes a reply straight into the next batch.
-func (g *guest) put(reply *api.DirectReply) {
-	if g.cutOff.Load() || g.outbox.Bytes() >= maxUnsentBytes {
-		g.cutOff.Store(true)
+		if !cmp.Or(own, &g.buffered).Grow(queued) {
+			return g.put(&api.DirectReply{Id: reply.Id, Error: noMemory()}, account)
+		}
+	} else if !g.buffered.Overdraw(queued) && g.outbox.Bytes() > backlogBytes {
+		// The replies are freed at once, since their sender may be stuck.
 		g.end(api.Errorf(api.Error_UNAVAILABLE, "the client does not read its replies"))
-		g.outbox.Discard()
-		return
+		g.leave()
+		return reply.Error
 	}
-	g.enqueue(reply.SizeVT(), func(message []byte) {
+	g.enqueue(size, func(message []byte) {
 		_, _ = reply.MarshalToSizedBufferVT(message) // It cannot fail.
+		g.queued += queued
+		if own != nil {
+			g.holdUntilWritten(own, queued)
+		}
 		// Under the outbox's lock, so that whoever sees nothing in flight can take this reply.
 		g.inFlight.Add(-1)
 	})
+	return reply.Error
+}
+
+func (g *guest) holdUntilWritten(memory *quota.Reservation, size int) {
+	g.mu.Lock()
+	g.unsent = append(g.unsent, unsentReply{g.queued, size, memory})
+	g.mu.Unlock()
+	g.releaseUnsent(0) // The guest may have left meanwhile.
 }
 
 // shardRequest returns what a client asks of a shard. For a ping, that is nothing.

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+	"github.com/ledgerline/ledgerline/internal/httpapi"
+	"github.com/ledgerline/ledgerline/internal/ingress"
 )
 
 const (
@@ -39,7 +40,10 @@ func (s *Server) newHTTPServer() *http.Server {
 	mux.Handle("/", s.guard(api.Grant_READ, pages))
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
-		Handler:           s.holdAtStart(httpapi.Guard(mux, ownName)),
+		Handler: s.dismissStrangers(s.holdAtStart(httpapi.Guard(mux, ownName))),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, ingress.Of(c.RemoteAddr()))
+		},
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       httpReadTimeout,
 		WriteTimeout:      httpWriteTimeout,
@@ -48,6 +52,21 @@ func (s *Server) newHTTPServer() *http.Server {
 		ConnState:         s.watchHTTP(),
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
+}
+
+type connKey struct{}
+
+func connOf(r *http.Request) *ingress.Conn { return r.Context().Value(connKey{}).(*ingress.Conn) }
+
+// dismissStrangers ends a stranger's connection with its reply, unless guard admits it. A health
+// check that kept its connection might otherwise lose that in the middle of a later request.
+func (s *Server) dismissStrangers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.isStranger(connOf(r)) {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // holdAtStart keeps the first callers of a node that has restarted waiting until it has

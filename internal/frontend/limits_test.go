@@ -1,80 +1,83 @@
 package frontend
 
 import (
-	"errors"
+	"bufio"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/outbox"
+	"github.com/ledgerline/ledgerline/internal/rpc"
 )
 
-func TestAConnectionOverTheLimitWaitsUntilOneCloses(t *testing.T) {
-	const limit = 256
-	var files syscall.Rlimit
-	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 4 * limit, Max: files.Max}))
-	defer func() { must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)) }()
-
-	for port, greeting := range []string{
-		"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00", // with empty settings
-		"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n",
-	} {
-		t.Run([]string{"gRPC", "HTTP"}[port], func(t *testing.T) {
-			_, addresses := listenAndServe(t)
-			connect := func() net.Conn {
-				conn, err := net.Dial("tcp", addresses[port])
-				must(t, err)
+func TestAnAddressHasItsShareOfConnectionsUntilOneCloses(t *testing.T) {
+	const files, share = 512, 512 / 2 * 3 / 4
+	dials := map[string]func(addresses [2]string) (served bool, _ io.Closer){
+		"gRPC": func(addresses [2]string) (bool, io.Closer) {
+			conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(rpc.Credentials(nil)))
+			must(t, err)
+			_, err = api.NewAdminClient(conn).Catalog(t.Context(), &api.CatalogRequest{})
+			return rpc.FromStatus(err).GetCode() != api.Error_OVERLOADED, conn
+		},
+		"HTTP": func(addresses [2]string) (bool, io.Closer) {
+			conn, err := net.Dial("tcp", addresses[1])
+			must(t, err)
+			_, err = io.WriteString(conn, "GET /v1/nothing HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			must(t, err)
+			reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			must(t, err)
+			must(t, reply.Body.Close())
+			return reply.StatusCode != http.StatusTooManyRequests, conn
+		},
+	}
+	for name, dial := range dials {
+		t.Run(name, func(t *testing.T) {
+			var s *Server
+			var addresses [2]string
+			limitFiles(t, files, func() { s, addresses = listenAndServe(t) })
+			s.Attach(Backend{Host: &heldHost{}})
+			connect := func(want bool) io.Closer {
+				served, conn := dial(addresses)
 				t.Cleanup(func() { _ = conn.Close() })
-				_, err = io.WriteString(conn, greeting)
-				must(t, err)
+				if served != want {
+					t.Fatalf("with %d connections, another: served %t", s.connections.Admitted(), served)
+				}
 				return conn
 			}
-			answer := func(conn net.Conn, within time.Duration) error {
-				must(t, conn.SetReadDeadline(time.Now().Add(within)))
-				_, err := conn.Read(make([]byte, 1))
-				return err
+			var last io.Closer
+			for range share {
+				last = connect(true)
 			}
-			var last net.Conn
-			for range limit {
-				last = connect()
-				must(t, answer(last, time.Minute))
-			}
-			// A slow machine can hide a missing limit here, but cannot fail the test.
-			extra := connect()
-			if err := answer(extra, 100*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Fatalf("a connection over the limit did not wait: %v", err)
-			}
+			connect(false)
 			must(t, last.Close())
-			must(t, answer(extra, time.Minute))
+			eventually(t, "the connection to be counted out", func() bool { return s.connections.Admitted() < share })
+			connect(true)
 		})
 	}
 }
 
 func TestAStreamWithTooManyBytesInFlightRefusesRequests(t *testing.T) {
 	host, stream := openDirect(t)
-	const size = 4 << 20
+	const size = 1 << 20
 	large := &api.DirectRequest{Shard: 2, Write: &api.WriteRequest{RequestId: make([]byte, size)}}
-	for i := range maxInFlightBytes / size {
-		if refused := ask(t, stream, 0, large); len(refused) != 0 {
-			t.Fatalf("request %d fits, but got %v", i, refused)
+	taken := 0
+	for ; len(ask(t, stream, 0, large)) == 0; taken++ {
+		if taken > share/size {
+			t.Fatal("more than the share was taken")
 		}
 	}
-	if refused := ask(t, stream, 1); len(refused) != 1 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
-		t.Fatalf("got %v", refused)
-	}
 	host.answerAll(nil)
-	if replies := ask(t, stream, 1); len(replies) != maxInFlightBytes/size {
-		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), maxInFlightBytes/size)
+	if replies := ask(t, stream, 0, large); taken < share/size/3 || len(replies) != taken {
+		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), taken)
 	}
 }
 
@@ -95,7 +98,7 @@ func TestAStreamIsNotReadWhileItsRepliesPileUp(t *testing.T) {
 	for unsent, paused := range map[int]bool{pauseAtBytes - 1: false, pauseAtBytes: true} {
 		synctest.Test(t, func(t *testing.T) {
 			stream := &watchedStream{}
-			s := &directStream{stream: stream, guest: guest{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
+			s := &directStream{stream: stream, conn: &ingress.Conn{Life: t.Context()}, guest: guest{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
 			s.outbox.Put(unsent, func([]byte) {})
 			go func() { _ = s.read(t.Context()) }()
 			synctest.Wait()
@@ -134,7 +137,7 @@ func TestAnHTTPBodyOverTheLimitIsRefused(t *testing.T) {
 	// Only a body that is parsed is found to have an unknown field.
 	const body = `{"surplus": 1}`
 	for size, want := range map[int]string{4 << 20: "surplus", 4<<20 + 1: "too large"} {
-		reply := serveHTTP(s, http.MethodPost, "/v1/tables/t/put", body+strings.Repeat(" ", size-len(body)))
+		reply := serveHTTP(t, s, http.MethodPost, "/v1/tables/t/put", body+strings.Repeat(" ", size-len(body)))
 		if reply.Code != http.StatusBadRequest || !strings.Contains(reply.Body.String(), want) {
 			t.Errorf("a body of %d bytes: got %d %s, want %q", size, reply.Code, reply.Body, want)
 		}

@@ -2,9 +2,12 @@ package frontend
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/quota"
 )
 
 // records serves api.Records. The unary calls go through the node's client, so
@@ -30,12 +33,35 @@ func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryRe
 	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Query, req)
 }
 
-func forward[Request interface{ GetTable() string }, Reply any](ctx context.Context, s *Server, right api.Grant_Right,
-	call func(*client.Client, context.Context, Request) (*Reply, error), req Request,
-) (*Reply, error) {
+type message interface{ SizeVT() int }
+
+// forward passes a call on. The context takes its account, and a hang-up, to the shard.
+func forward[Request interface {
+	message
+	GetTable() string
+}, Reply message](ctx context.Context, s *Server, right api.Grant_Right,
+	call func(*client.Client, context.Context, Request) (Reply, error), req Request,
+) (none Reply, _ error) {
+	wait := func(cost time.Duration) {
+		if cost > 0 {
+			sleep(ctx, s.throttle.charge(quota.FromContext(ctx), cost, time.Now()))
+		}
+	}
 	b, _, err := s.authorize(ctx, req.GetTable(), right)
 	if err != nil {
-		return nil, err
+		wait(refusalOf(req.SizeVT()))
+		return none, err
 	}
-	return call(b.Client, ctx, req)
+	reply, err := call(b.Client, ctx, req)
+	refusal, _ := errors.AsType[*api.Error](err)
+	write := right == api.Grant_WRITE
+	switch {
+	case err != nil:
+	case write:
+		reservationOf(ctx).Overdraw(copies * reply.SizeVT())
+	default:
+		reply, err = reserveReply(ctx, reply)
+	}
+	wait(wasteOf(req.SizeVT(), write, refusal))
+	return reply, err
 }

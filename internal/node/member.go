@@ -97,7 +97,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.space.Disk,
 		Damage: slices.Concat(n.folder.Damage, engine.Damage()),
 		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
-		Checks: replica.CheckOptions{Interval: n.CheckInterval},
+		Checks: replica.CheckOptions{Interval: n.CheckInterval}, Memory: n.server.Memory,
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
@@ -113,7 +113,9 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	defer c.Close()
 	n.transport.Attach(h)
 	pages := http.NewServeMux()
-	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{Requests: requests, Host: h, Logs: logs, Engine: engine, Certs: n.certs, Audit: n.audit}))
+	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{
+		Clients: n.server.Held, Requests: requests, Host: h, Logs: logs, Engine: engine, Certs: n.certs, Audit: n.audit,
+	}))
 	pages.Handle("GET /", console.Handler())
 	n.server.Attach(frontend.Backend{Damage: h.Damage, Host: h, Client: c, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)

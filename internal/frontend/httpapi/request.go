@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path"
 	"reflect"
 	"strconv"
 	"strings"
@@ -24,11 +25,15 @@ const (
 	alterTimeout = time.Minute
 	maxTimeout   = 10 * time.Minute
 
-	// maxBodyBytes holds the largest record even if every character is escaped.
-	maxBodyBytes = 4 << 20
+	// MaxBodyBytes holds the largest record even if every character is escaped.
+	MaxBodyBytes = 4 << 20
 	// maxDrainBytes of a larger body are read and dropped, since a client that
 	// is cut off while it sends never sees the reason.
 	maxDrainBytes = 64 << 20
+	// maxRefusedBytes of a refused request's body are looked at.
+	maxRefusedBytes = 32 << 10
+	// maxElements bounds the lists outside records, for three bytes of JSON can take a hundred once decoded.
+	maxElements = 8000
 )
 
 // target is what a request's path names.
@@ -89,13 +94,13 @@ func timeoutParameter(r *http.Request) (uint32, error) {
 // decode reads the body as JSON whatever its content type, so that a plain
 // `curl -d` works. Guard is what keeps a web page's forms out. No body means {}.
 func decode(r *http.Request, into any) error {
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxBodyBytes+1))
+	text, err := io.ReadAll(io.LimitReader(r.Body, MaxBodyBytes+1))
 	switch {
 	case err != nil:
 		return invalid("the body could not be read to its end")
-	case len(text) > maxBodyBytes:
+	case len(text) > MaxBodyBytes:
 		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
-		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", maxBodyBytes>>20)
+		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", MaxBodyBytes>>20)
 	case len(text) == 0:
 		return nil
 	case string(bytes.TrimSpace(text)) == "null":
@@ -104,24 +109,42 @@ func decode(r *http.Request, into any) error {
 	return explain(json.Unmarshal(text, into, strictly))
 }
 
-// IsRetry reads the body of a request that will not be served, to learn whether it retries a write.
-func IsRetry(r *http.Request) bool {
+// MayRetry reads the body of a request that will not be served, to learn whether it retries a write.
+// It keeps little of it, so any large write may be a retry.
+func MayRetry(r *http.Request) bool {
+	text, _ := io.ReadAll(io.LimitReader(r.Body, maxRefusedBytes))
+	if len(text) == maxRefusedBytes {
+		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
+		op := path.Base(r.URL.Path)
+		return op == "put" || op == "update" || op == "delete"
+	}
 	var body struct {
 		Retry bool `json:"retry"`
 	}
-	return json.UnmarshalRead(io.LimitReader(r.Body, maxBodyBytes), &body) == nil && body.Retry
+	return json.Unmarshal(text, &body) == nil && body.Retry
 }
 
 // A null field is an absent one, but a null in a list must not pass for "".
 var strictly = json.JoinOptions(
 	json.RejectUnknownMembers(true),
-	json.WithUnmarshalers(json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *string) error {
-		if within, _ := d.StackIndex(d.StackDepth()); within == '[' && d.PeekKind() == 'n' {
-			return errors.New("null")
-		}
-		return errors.ErrUnsupported // decode it as usual
-	})),
+	json.WithUnmarshalers(json.JoinUnmarshalers(
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *string) error {
+			if within, _ := d.StackIndex(d.StackDepth()); within == '[' && d.PeekKind() == 'n' {
+				return errors.New("null")
+			}
+			return checkLength(d)
+		}),
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *condition) error { return checkLength(d) }),
+	)),
 )
+
+// checkLength refuses an element that makes its list too long, and has any other decoded as usual.
+func checkLength(d *jsontext.Decoder) error {
+	if within, before := d.StackIndex(d.StackDepth()); within == '[' && before >= maxElements {
+		return invalid("a list may have at most %d elements", maxElements)
+	}
+	return errors.ErrUnsupported
+}
 
 // explain says what is wrong with a body in the caller's terms instead of Go's.
 func explain(err error) error {

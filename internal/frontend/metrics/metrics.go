@@ -41,6 +41,8 @@ type Sources struct {
 		Backlog() int64
 	}
 	Engine interface{ Stats() pebblekv.Stats }
+	// Clients, unless nil, says what clients hold of the node.
+	Clients func() (connections, bytes int)
 	// Either of these may be nil.
 	Certs *certs.Credentials
 	Audit *audit.Log
@@ -67,6 +69,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	scrape(out).shards(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
 	scrape(out).storage(c.Sources)
+	if c.Clients != nil {
+		connections, bytes := c.Clients()
+		scrape(out).gauge("client_connections", "Connections on which a client has authenticated.", float64(connections), nil)
+		scrape(out).gauge("client_memory_bytes", "Memory reserved for clients' requests and unsent replies.", float64(bytes), nil)
+	}
 	scrape(out).security(c.Sources)
 }
 

@@ -21,8 +21,27 @@ type Lent struct {
 	Returned func()
 }
 
-// MinLentBytes is the least capacity of a buffer that gRPC gives back.
-const MinLentBytes = 2 << 10
+// minLentBytes is a capacity from which gRPC gives a buffer back.
+const minLentBytes = 2 << 10
+
+// Marshal serializes a message into a buffer that can be lent.
+func Marshal(v any) (*[]byte, error) {
+	sized, ok := v.(interface {
+		SizeVT() int
+		MarshalToSizedBufferVT([]byte) (int, error)
+	})
+	if !ok {
+		data, err := proto.Marshal(v.(proto.Message))
+		buffer := buffers.Pool.Get(max(len(data), minLentBytes))
+		*buffer = append((*buffer)[:0], data...)
+		return buffer, err
+	}
+	size := sized.SizeVT()
+	buffer := buffers.Pool.Get(max(size, minLentBytes))
+	*buffer = (*buffer)[:size]
+	_, err := sized.MarshalToSizedBufferVT(*buffer)
+	return buffer, err
+}
 
 // lender is the pool to which gRPC gives a Lent's buffer.
 type lender struct {

@@ -14,6 +14,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -91,7 +92,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: raw, listener: l, known: make(chan struct{})}
-	c.Address = quota.OfAddress(raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+	from, _ := netip.ParseAddrPort(raw.RemoteAddr().String()) // Callers without an IP address are all one.
+	c.Address = quota.OfAddress(from.Addr())
 	c.Life, c.end = context.WithCancel(context.Background())
 	l.registry.mu.Lock()
 	c.stranger = l.strangers.PushBack(c)

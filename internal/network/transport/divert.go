@@ -5,25 +5,17 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"sync"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/ingress"
 )
-
-// firstByteTimeout bounds how long a connection may be open without saying what it is for.
-const firstByteTimeout = 10 * time.Second
 
 // Divert takes a listener's connections for frames, and returns a listener of
 // the others. With TLS settings, frames are taken only from a node's certificate.
 // A guest's connection is given to serveGuest, and closed when that returns.
-//
-// It holds at most limit connections, not counting those that it has passed on, or of guests that are being served.
-// One that nobody accepts in time is closed, so that clients cannot keep nodes out.
-func (t *Transport) Divert(l net.Listener, serving *tls.Config, limit int, serveGuest func(*GuestConn)) net.Listener {
-	d := &diverter{Listener: l, t: t, serving: serving, serveGuest: serveGuest, others: make(chan arrival), held: semaphore.NewWeighted(int64(limit))}
+// The listener bounds how many connections wait here, and for how long.
+func (t *Transport) Divert(l *ingress.Listener, serving *tls.Config, serveGuest func(*GuestConn)) net.Listener {
+	d := &diverter{Listener: l, t: t, serving: serving, serveGuest: serveGuest, others: make(chan arrival)}
 	d.open, d.close = context.WithCancel(t.crew.Life)
 	t.crew.Go(d.acceptAll)
 	return d
@@ -35,7 +27,6 @@ type diverter struct {
 	serving    *tls.Config
 	serveGuest func(*GuestConn)
 	others     chan arrival
-	held       *semaphore.Weighted
 	open       context.Context
 	close      context.CancelFunc
 }
@@ -63,41 +54,37 @@ func (d *diverter) Close() error {
 
 func (d *diverter) acceptAll() {
 	context.AfterFunc(d.open, func() { _ = d.Listener.Close() })
-	for d.held.Acquire(d.open, 1) == nil {
+	for d.open.Err() == nil {
 		conn, err := d.Listener.Accept()
 		if err != nil {
 			// Whoever accepts from us decides whether to back off or to give up.
-			d.pass(arrival{err: err})
-			d.held.Release(1)
-		} else if !d.t.crew.Go(func() { d.sort(conn) }) {
+			d.pass(d.open, arrival{err: err})
+		} else if !d.t.crew.Go(func() { d.sort(conn.(*ingress.Conn)) }) {
 			_ = conn.Close()
 		}
 	}
 }
 
-func (d *diverter) sort(conn net.Conn) {
-	release := sync.OnceFunc(func() { d.held.Release(1) })
-	defer release()
+func (d *diverter) sort(conn *ingress.Conn) {
 	defer context.AfterFunc(d.t.crew.Life, func() { _ = conn.Close() })()
 	first := make([]byte, 1)
-	_ = conn.SetDeadline(time.Now().Add(firstByteTimeout))
 	switch _, err := io.ReadFull(conn, first); {
 	case err != nil:
 	case first[0] == framed.FromNode:
 		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.servePeer(conn, d.serving))
 	case first[0] == framed.FromClient:
-		d.t.acceptGuest(conn, d.serving, d.serveGuest, release)
-	case conn.SetDeadline(time.Time{}) == nil && d.pass(arrival{conn: &rewoundConn{conn, first}}):
+		d.t.acceptGuest(conn, d.serving, d.serveGuest)
+	case d.pass(conn.Life, arrival{conn: &rewoundConn{conn, first}}):
 		return
 	}
 	_ = conn.Close()
 }
 
-func (d *diverter) pass(a arrival) bool {
+func (d *diverter) pass(ctx context.Context, a arrival) bool {
 	select {
 	case d.others <- a:
 		return true
-	case <-time.After(firstByteTimeout):
+	case <-ctx.Done():
 	case <-d.open.Done():
 	}
 	return false

@@ -3,14 +3,16 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/ledgerline/ledgerline/internal/network/framed"
-	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/outbox"
 )
+
+// guestReadsPerPoll bounds how much of the loop one guest takes to read and decrypt.
+const guestReadsPerPoll = 8
 
 // GuestConn is the framed connection of a guest: a client that routes by itself.
 // The node's loop reads and writes it along with the peers'.
@@ -19,42 +21,27 @@ type GuestConn struct {
 	// TLS is nil on a plain connection.
 	TLS    *tls.ConnectionState
 	Outbox *outbox.Queue
+	// Ingress must be admitted before Serve.
+	Ingress *ingress.Conn
 
 	t         *Transport
-	raw       net.Conn
-	admitted  func()
 	unflushed atomic.Bool
 }
 
-func (t *Transport) acceptGuest(raw net.Conn, serving *tls.Config, serve func(*GuestConn), admitted func()) {
-	life, hangUp := context.WithCancel(t.crew.Life)
-	defer hangUp()
-	conn, state, err := framed.Accept(life, raw, serving)
+func (t *Transport) acceptGuest(in *ingress.Conn, serving *tls.Config, serve func(*GuestConn)) {
+	conn, state, err := framed.Accept(in.Life, in.Conn, serving)
 	if err != nil {
-		t.refused(raw.RemoteAddr(), err)
+		t.refused(in.RemoteAddr(), err)
 		return
 	}
-	serve(&GuestConn{Conn: conn, TLS: state, Outbox: outbox.New(), t: t, raw: raw, admitted: admitted})
+	serve(&GuestConn{Conn: conn, TLS: state, Outbox: outbox.New(), Ingress: in, t: t})
 }
 
-// Serve follows the greetings. It has the loop call receive, which must not block, for
-// each message, until that or the connection fails or the context ends.
-func (g *GuestConn) Serve(ctx context.Context, maxBytes uint32, receive func([]byte) error) error {
-	g.admitted()
-	if err := g.raw.SetDeadline(time.Time{}); err != nil {
-		return err
-	}
-	wait, err := g.t.poller.Serve(g.Socket(), func() error {
-		for {
-			message, err := g.Receive(maxBytes)
-			if err == nil {
-				err = receive(message)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	})
+// Serve follows the greetings. It has the loop call read, as a poller does, until
+// that or the connection fails or the context ends.
+func (g *GuestConn) Serve(ctx context.Context, read func() error) error {
+	g.Socket().ReadsPerPoll = guestReadsPerPoll
+	wait, err := g.t.poller.Serve(g.Socket(), read)
 	if err != nil {
 		return err
 	}
@@ -62,7 +49,7 @@ func (g *GuestConn) Serve(ctx context.Context, maxBytes uint32, receive func([]b
 	defer pump.Wait()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	defer context.AfterFunc(g.t.crew.Life, end)()
+	defer context.AfterFunc(g.Ingress.Life, end)()
 	pump.Go(func() {
 		_ = g.Pump(ctx, g.Outbox) // Whatever failed, the client sends again what is unanswered.
 		end()

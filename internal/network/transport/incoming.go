@@ -4,24 +4,24 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/certs"
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/ingress"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // servePeer runs a connection that a peer has made, until it ends.
-func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
-	life, hangUp := context.WithCancelCause(t.crew.Life)
+func (t *Transport) servePeer(in *ingress.Conn, serving *tls.Config) (err error) {
+	life, hangUp := context.WithCancelCause(in.Life)
 	defer func() { hangUp(err) }()
-	conn, state, err := framed.Accept(life, raw, serving)
+	conn, state, err := framed.Accept(life, in.Conn, serving)
 	if err == nil && serving != nil && certs.RoleOf(state) != certs.Node {
 		err = &certs.RefusedError{Certificate: certs.Shown(state), Why: "is not a node's"}
 	}
 	if err != nil {
-		t.refused(raw.RemoteAddr(), err)
+		t.refused(in.RemoteAddr(), err)
 		return err
 	}
 	var hello wire.Hello
@@ -38,11 +38,12 @@ func (t *Transport) servePeer(raw net.Conn, serving *tls.Config) (err error) {
 	if !welcome.Accepted {
 		return errors.Join(incompatible, conn.SendGreeting(welcome))
 	}
+	in.AdmitNode()
 	p := t.peer(hello.From.Node.Id)
 	p.offered.Store(c)
 	defer p.offered.CompareAndSwap(c, nil)
 	p.learn(hello.From.Node)
-	if err := errors.Join(conn.SendGreeting(welcome), raw.SetDeadline(time.Time{})); err != nil {
+	if err := conn.SendGreeting(welcome); err != nil {
 		return err
 	}
 	wait, err := t.poller.Serve(conn.Socket(), p.receiver(c))

@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 	if cluster != 0 {
 		e.Attach(e)
 	}
-	e.Divert(l, nil, connectionLimit, nil)
+	e.Divert(ingress.NewRegistry(ingress.Limits{Strangers: connectionLimit}).Listen(l), nil, nil)
 	stopping, stopped := make(chan struct{}), make(chan struct{})
 	go func() { // It stands in for the node's loop.
 		defer close(stopped)

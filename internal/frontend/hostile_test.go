@@ -1,0 +1,241 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/framed"
+	"github.com/ledgerline/ledgerline/internal/metrics"
+	"github.com/ledgerline/ledgerline/internal/outbox"
+	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// abandoned returns, for each request that is held, whether its caller has gone.
+func (h *heldHost) abandoned() (gone []bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, cancelled := range h.cancelled {
+		gone = append(gone, cancelled())
+	}
+	return gone
+}
+
+func (g fakeGuest) send(req *api.DirectRequest) { must(g.T, g.SendGreeting(req)) }
+
+func awaitNothingHeld(t *testing.T, s *Server) {
+	t.Helper()
+	eventually(t, "all memory to be given back", func() bool { return s.Memory.Used() == 0 })
+}
+
+func TestCancellingOrHangingUpAbandonsAGuestsRequests(t *testing.T) {
+	s, host, address := serveGuests(t)
+	g := admitted(t, address)
+	g.ask(3)
+	g.send(&api.DirectRequest{Id: 2, Cancel: true})
+	g.send(&api.DirectRequest{Id: 9, Cancel: true})
+	if replies := g.ask(0); len(replies) != 0 || !slices.Equal(host.abandoned(), []bool{false, true, false}) {
+		t.Fatalf("got %v, and abandoned are %v", replies, host.abandoned())
+	}
+	must(t, g.raw.Close())
+	eventually(t, "the rest to be abandoned", func() bool { return !slices.Contains(host.abandoned(), false) })
+	host.answerAll(make([]byte, 1<<16))
+	awaitNothingHeld(t, s)
+}
+
+func TestEndingAStreamAbandonsItsRequests(t *testing.T) {
+	s, conn := startServer(t)
+	host := &heldHost{}
+	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
+	ctx, hangUp := context.WithCancel(t.Context())
+	stream, err := api.NewRecordsClient(conn).Direct(ctx)
+	must(t, err)
+	ask(t, stream, 40)
+	host.answerAll(make([]byte, 1<<18)) // They are never read.
+	must(t, stream.Send(&api.DirectRequests{Requests: []*api.DirectRequest{{Shard: 2, Get: &api.GetRequest{}}}}))
+	eventually(t, "the request", func() bool { return len(host.abandoned()) == 1 })
+	hangUp()
+	eventually(t, "it to be abandoned", func() bool { return host.abandoned()[0] })
+	host.answerAll(nil)
+	eventually(t, "the replies to be dropped", func() bool {
+		runtime.GC()
+		return s.Memory.Used() == 0
+	})
+}
+
+// emptyConditions is a query in which every two bytes would be decoded into a struct.
+func emptyConditions(n int) []byte {
+	return bytes.Repeat(protowire.AppendBytes(protowire.AppendTag(nil, 10, protowire.BytesType), nil), n)
+}
+
+type serialized []byte
+
+func (s serialized) MarshalVT() ([]byte, error) { return s, nil }
+
+func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
+	for _, conditions := range []int{maxFields, 1 << 20, 4_000_000} {
+		message := protowire.AppendBytes([]byte{1 << 3, 77, 2 << 3, 2, 8<<3 | 2}, emptyConditions(conditions))
+		var reply api.DirectReply
+		g := &guest{outbox: outbox.New(), queuedSize: framed.Size, gateway: true, enqueue: func(size int, fill func([]byte)) {
+			data := make([]byte, size)
+			fill(data)
+			must(t, reply.UnmarshalVT(data))
+		}}
+		allocations := testing.AllocsPerRun(1, func() { must(t, g.receive(message)) })
+		if reply.Id != 77 || reply.Error.GetCode() != api.Error_INVALID || allocations > 100 {
+			t.Errorf("%d conditions: %v, after %v allocations", conditions, &reply, allocations)
+		}
+	}
+
+	s, conn := startServer(t)
+	s.Attach(Backend{Host: &heldHost{}}) // It has no client, so a query that got through would panic.
+	wantCode(t, conn.Invoke(t.Context(), api.Records_Query_FullMethodName, serialized(emptyConditions(1<<20)), &api.QueryReply{}), api.Error_INVALID)
+	for _, list := range []string{`"filter": [` + strings.Repeat("{},", 1<<20) + "{}]", `"tokens": [` + strings.Repeat(`"",`, 1<<20) + `""]`} {
+		reply := serveHTTP(t, s, http.MethodPost, "/v1/tables/t/indexes/x/query", `{"match": {}, `+list+"}")
+		if !strings.Contains(reply.Body.String(), "at most 8000 elements") {
+			t.Errorf("got %.200s", reply.Body)
+		}
+	}
+	awaitNothingHeld(t, s)
+}
+
+func TestAFramedMessageThatIsTooLargeIsSkipped(t *testing.T) {
+	s, _, address := serveGuests(t)
+	g, out := admitted(t, address), outbox.New()
+	req := &api.DirectRequest{Id: 5, Shard: 2, Write: &api.WriteRequest{Fields: make([]byte, maxDirectBytes)}}
+	framed.Put(out, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
+	must(t, g.Drain(out))
+	if replies := g.ask(0); len(replies) != 1 || replies[0].Id != 5 || replies[0].Error.GetCode() != api.Error_INVALID {
+		t.Errorf("got %v", replies)
+	}
+	awaitNothingHeld(t, s)
+}
+
+func TestFramedMessagesThatNeverEndHoldOnlyAShare(t *testing.T) {
+	s, _, address := serveGuests(t)
+	const size = 2 << 20
+	begin := func() fakeGuest {
+		g := admitted(t, address)
+		_, err := g.raw.Write(append(binary.BigEndian.AppendUint32(nil, size), make([]byte, 100)...))
+		must(t, err)
+		return g
+	}
+	for i := range share / size {
+		begin()
+		eventually(t, "the message to be charged", func() bool { return s.Memory.Used() == (i+1)*size })
+	}
+	if reply := begin().reply(); reply.Error.GetCode() != api.Error_OVERLOADED {
+		t.Errorf("got %v", reply)
+	}
+}
+
+func TestGRPCMessagesThatNeverEndHoldOnlyAShare(t *testing.T) {
+	for _, method := range []string{api.Records_Get_FullMethodName, "/grpc.health.v1.Health/Check"} {
+		s, addresses := listenAndServe(t)
+		s.Attach(Backend{Host: &heldHost{}})
+		conn, err := net.Dial("tcp", addresses[0])
+		must(t, err)
+		must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = io.WriteString(conn, http2.ClientPreface)
+		must(t, err)
+		frames := http2.NewFramer(conn, conn)
+		must(t, frames.WriteSettings())
+		const streams, size = 64, 2 << 20
+		for i := range uint32(streams) {
+			var block bytes.Buffer
+			fields := hpack.NewEncoder(&block)
+			for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "x"}, {":path", method}, {"content-type", "application/grpc"}} {
+				must(t, fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]}))
+			}
+			must(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+			must(t, frames.WriteData(2*i+1, false, binary.BigEndian.AppendUint32([]byte{0}, size)))
+		}
+		// A stream is either given the window for its message, or ended.
+		invited := 0
+		for ended := 0; invited+ended < streams; {
+			frame, err := frames.ReadFrame()
+			must(t, err)
+			switch h := frame.Header(); {
+			case h.Type == http2.FrameWindowUpdate && h.StreamID != 0:
+				invited++
+			case h.Type == http2.FrameHeaders:
+				ended++
+			}
+		}
+		if invited == 0 || invited*size > share {
+			t.Errorf("%s: %d messages were asked for", method, invited)
+		}
+		must(t, conn.Close())
+		awaitNothingHeld(t, s)
+	}
+}
+
+func TestAnHTTPBodyIsReadOnlyAsFarAsThereIsRoom(t *testing.T) {
+	s, addresses := listenAndServe(t)
+	s.Attach(Backend{Host: &heldHost{}})
+	leaveRoom(s, 1<<20)
+	for _, c := range []struct {
+		op   string
+		size int
+		want int
+	}{{"get", 100 << 10, http.StatusBadRequest}, {"get", 1 << 20, http.StatusTooManyRequests}, {"put", 1 << 20, http.StatusGatewayTimeout}} {
+		text := `{"surplus": 1}` + strings.Repeat(" ", c.size)
+		// The second has no length that the client could announce.
+		for _, body := range []io.Reader{strings.NewReader(text), io.MultiReader(strings.NewReader(text))} {
+			reply, err := http.Post("http://"+addresses[1]+"/v1/tables/t/"+c.op, "", body)
+			must(t, err)
+			must(t, reply.Body.Close())
+			if reply.StatusCode != c.want {
+				t.Errorf("%s of %d bytes in a %T: got %s", c.op, c.size, body, reply.Status)
+			}
+			eventually(t, "the call to end", func() bool { return s.Memory.Used() == share-1<<20 })
+		}
+	}
+}
+
+func TestOneOfAGatewaysCallersCannotFillItsConnection(t *testing.T) {
+	s, host, address := serveGuests(t)
+	g := dialAs(t, address, framed.FromClient)
+	must(t, g.SendGreeting(&api.DirectHello{Cluster: 7, Gateway: true}))
+	g.reply()
+	const greedy = 200
+	for id := range uint64(greedy + 1) {
+		g.send(&api.DirectRequest{Id: id + 1, Shard: 2, Get: &api.GetRequest{}, Account: 1 + id/greedy})
+	}
+	g.ask(0)
+	host.answerAllWith(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: make([]byte, 400<<10)}}})
+	replies := g.ask(0)
+	if replies[greedy-1].Error.GetCode() != api.Error_OVERLOADED || replies[greedy].Error != nil {
+		t.Errorf("the greedy caller's last got %v, and the other's %v", replies[greedy-1].Error, replies[greedy].Error)
+	}
+	awaitNothingHeld(t, s)
+}
+
+func TestOnlyTheAccountThatWastesIsMadeToWait(t *testing.T) {
+	bucket, now := throttle{emptyAt: map[quota.Account]time.Time{}}, time.Now()
+	began, refusals := now, 0
+	for ; now.Sub(began) < time.Second; refusals++ {
+		now = now.Add(bucket.charge(1, refusalCost, now))
+	}
+	if want := int((time.Second + burst) / refusalCost); refusals != want || bucket.charge(2, refusalCost, now) != 0 {
+		t.Errorf("%d refusals in a second, want %d", refusals, want)
+	}
+	bucket.forget(now.Add(time.Second))
+	if len(bucket.emptyAt) != 0 {
+		t.Error("idle accounts are kept")
+	}
+}

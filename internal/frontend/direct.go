@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/outbox"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
 )
 
 // With this much unsent, a stream is not read until its client reads.
@@ -60,7 +60,7 @@ func (s *directStream) read(ctx context.Context) error {
 		if err := s.await(ctx, func() bool { return s.outbox.Bytes() < pauseAtBytes }); err != nil {
 			return err
 		}
-		var batch rpc.Raw
+		var batch grpcutil.Raw
 		err := s.stream.RecvMsg(&batch)
 		if errors.Is(err, io.EOF) {
 			// The client has no more to ask, but is still owed its replies.

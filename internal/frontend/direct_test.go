@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/rpc"
-	"github.com/ledgerline/ledgerline/internal/topology"
-	"github.com/ledgerline/ledgerline/internal/transport"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 

@@ -16,11 +16,11 @@ import (
 	grpcpeer "google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/access"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/httpapi"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // Every call enters here, by gRPC or by HTTP. Its caller is noted in its context
@@ -73,7 +73,7 @@ func (s *Server) clientsDoor(ctx context.Context, conn *ingress.Conn) (context.C
 
 // enter lets in a caller that has a right on all tables, and room for another call.
 func (s *Server) enter(ctx context.Context, conn *ingress.Conn, right api.Grant_Right) (context.Context, error) {
-	b, _, err := s.authorize(ctx, access.AllTables, right)
+	b, _, err := s.authorize(ctx, auth.AllTables, right)
 	if err != nil {
 		return nil, err
 	}

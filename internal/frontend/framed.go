@@ -5,12 +5,13 @@ import (
 	"errors"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/access"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/poller"
-	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // messagesPerPoll bounds how long one guest keeps the node's loop.
@@ -48,7 +49,7 @@ func (s *Server) serveFramed(conn *transport.GuestConn) {
 }
 
 func (s *Server) welcomeFramed(ctx context.Context, g *framedGuest, hello *api.DirectHello) *api.Error {
-	b, _, err := s.authorize(ctx, access.AllTables, api.Grant_NONE)
+	b, _, err := s.authorize(ctx, auth.AllTables, api.Grant_NONE)
 	if err != nil {
 		return shard.AsError(err)
 	}

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/outbox"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -142,11 +142,11 @@ func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
 func TestAGuestIsToldWhyItIsRefused(t *testing.T) {
 	var address string
 	limitFiles(t, 512, func() { _, _, address = serveGuests(t) })
-	wantCode(t, rpc.ToStatus(dialAs(t, address, framed.FromClient).greet(8)), api.Error_UNAVAILABLE)
+	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).greet(8)), api.Error_UNAVAILABLE)
 	for range 512 / 2 * 3 / 4 {
 		admitted(t, address)
 	}
-	wantCode(t, rpc.ToStatus(dialAs(t, address, framed.FromClient).greet(7)), api.Error_OVERLOADED)
+	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).greet(7)), api.Error_OVERLOADED)
 }
 
 // limitFiles lowers the open-file limit only while a server is made, so that the test itself has files to spare.

@@ -26,14 +26,14 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/audit"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/rpc"
-	"github.com/ledgerline/ledgerline/internal/topology"
-	"github.com/ledgerline/ledgerline/internal/transport"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -119,7 +119,7 @@ func New(cfg Config) *Server {
 	s.Transport.OnRefusal(s.refuseHandshake)
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.grpcCredentials()),
-		grpc.ForceServerCodecV2(rpc.Codec{}),
+		grpc.ForceServerCodecV2(grpcutil.Codec{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),

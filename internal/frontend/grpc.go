@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // roomPoll is how often a stream looks whether its account has room for its next message.
@@ -56,7 +56,7 @@ func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHan
 	return func(impl any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		entered, conn, err := r.enter(ctx)
 		if err != nil {
-			return nil, rpc.ToStatus(turnAway(err, func() bool { return writes && mayRetry(ctx) }))
+			return nil, grpcutil.ToStatus(turnAway(err, func() bool { return writes && mayRetry(ctx) }))
 		}
 		r.calls.Add(1)
 		defer r.calls.Add(-1)
@@ -64,11 +64,11 @@ func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHan
 		reply, err := handler(impl, entered, func(req any) error { return receiveOnly(ctx, memory, req, writes) }, nil)
 		var buffer *[]byte
 		if err == nil {
-			buffer, err = rpc.Marshal(reply)
+			buffer, err = grpcutil.Marshal(reply)
 		}
 		if err != nil {
 			memory.Release()
-			return nil, rpc.ToStatus(err)
+			return nil, grpcutil.ToStatus(err)
 		}
 		return lend(conn, buffer, memory), nil
 	}
@@ -76,7 +76,7 @@ func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHan
 
 // receiveOnly receives a unary call's request, if the caller has room for it.
 func receiveOnly(ctx context.Context, memory *quota.Reservation, req any, writes bool) error {
-	in, err := rpc.Next(ctx, maxRequestBytes)
+	in, err := grpcutil.Next(ctx, maxRequestBytes)
 	switch {
 	case errors.Is(err, io.EOF):
 		return api.Errorf(api.Error_INVALID, "the call has no request")
@@ -91,26 +91,26 @@ func receiveOnly(ctx context.Context, memory *quota.Reservation, req any, writes
 }
 
 func mayRetry(ctx context.Context) bool {
-	in, err := rpc.Next(ctx, maxRequestBytes)
+	in, err := grpcutil.Next(ctx, maxRequestBytes)
 	return err != nil || isRetry(in)
 }
 
 // isRetry reads a write that will not be served. One that is too large to read without room may be a retry.
-func isRetry(in rpc.Incoming) bool {
+func isRetry(in grpcutil.Incoming) bool {
 	var write api.WriteRequest
 	return in.Size > streamWindow || decode(in, &write) != nil || write.Retry
 }
 
-// decode reads a message into a request, or an *rpc.Raw. Left to gRPC, a malformed one would be "internal".
-func decode(in rpc.Incoming, req any) error {
+// decode reads a message into a request, or an *grpcutil.Raw. Left to gRPC, a malformed one would be "internal".
+func decode(in grpcutil.Incoming, req any) error {
 	data, err := in.Read()
 	if err != nil {
 		return err
 	}
-	if m, ok := req.(proto.Message); ok && rpc.CountFields(data, m.ProtoReflect().Descriptor(), maxFields) > maxFields {
+	if m, ok := req.(proto.Message); ok && grpcutil.CountFields(data, m.ProtoReflect().Descriptor(), maxFields) > maxFields {
 		return tooManyFields()
 	}
-	if err := rpc.Decode(data, req); err != nil {
+	if err := grpcutil.Decode(data, req); err != nil {
 		return malformed(err)
 	}
 	return nil
@@ -124,14 +124,14 @@ func (r registrar) streaming(handler grpc.StreamHandler) grpc.StreamHandler {
 	return func(impl any, stream grpc.ServerStream) error {
 		ctx, _, err := r.enter(stream.Context())
 		if err != nil {
-			return rpc.ToStatus(err)
+			return grpcutil.ToStatus(err)
 		}
 		memory := reservationOf(ctx)
 		defer memory.Release()
 		if !memory.Grow(streamWindow) {
-			return rpc.ToStatus(noMemory())
+			return grpcutil.ToStatus(noMemory())
 		}
-		return rpc.ToStatus(handler(impl, &enteredStream{ServerStream: stream, ctx: ctx, memory: memory}))
+		return grpcutil.ToStatus(handler(impl, &enteredStream{ServerStream: stream, ctx: ctx, memory: memory}))
 	}
 }
 
@@ -150,7 +150,7 @@ func (s *enteredStream) Context() context.Context { return s.ctx }
 func (s *enteredStream) RecvMsg(req any) error {
 	s.memory.Shrink(s.extra)
 	s.extra = 0
-	in, err := rpc.Next(s.ctx, maxRequestBytes)
+	in, err := grpcutil.Next(s.ctx, maxRequestBytes)
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/access"
-	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/outbox"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -39,7 +39,7 @@ type guest struct {
 	requests *metrics.Requests
 	memory   *quota.Pool
 	throttle *throttle
-	caller   access.Caller
+	caller   auth.Caller
 	account  quota.Account
 	// gateway marks a node's own client. It names an account in each request, and
 	// is never made to wait, since that would hold up all of its callers for one.
@@ -134,7 +134,7 @@ func (g *guest) releaseUnsent(written int) (released int) {
 func (g *guest) receive(message []byte) error {
 	fields := 0
 	if len(message) > uncountedBytes {
-		fields = rpc.CountFields(message, directRequest, maxFields)
+		fields = grpcutil.CountFields(message, directRequest, maxFields)
 	}
 	if err := checkSize(len(message), fields); err != nil {
 		g.turnAway(idOf(message), len(message), err)

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"bytes"
@@ -18,10 +18,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/metrics"
-	"github.com/ledgerline/ledgerline/internal/outbox"
-	"github.com/ledgerline/ledgerline/internal/quota"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -93,7 +93,7 @@ func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 		g := &guest{outbox: outbox.New(), queuedSize: framed.Size, gateway: true, enqueue: func(size int, fill func([]byte)) {
 			data := make([]byte, size)
 			fill(data)
-			must(t, reply.UnmarshalVT(data))
+			must(t, reply.UnmarshalVTUnsafe(data))
 		}}
 		allocations := testing.AllocsPerRun(1, func() { must(t, g.receive(message)) })
 		if reply.Id != 77 || reply.Error.GetCode() != api.Error_INVALID || allocations > 100 {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/httpapi"
-	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
 
 const (

@@ -1,4 +1,4 @@
-package server
+package frontend
 
 import (
 	"context"
@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/budget"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // Every call is charged to an account, for its connection (package ingress) and for its memory. Memory is
@@ -39,8 +39,8 @@ const (
 )
 
 // connectionLimits leaves a quarter of the files for the storage, which stops the node if it cannot open one.
-func connectionLimits(memory int64) ingress.Limits {
-	fit := budget.Connections(memory) / ingress.ConnBytes
+func connectionLimits(memoryBytes int64) ingress.Limits {
+	fit := memory.Connections(memoryBytes) / ingress.ConnBytes
 	limits := ingress.Limits{Admitted: min(max(fit, minConnections), maxConnections), Strangers: min(max(fit/4, minStrangers), maxStrangers)}
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
@@ -115,14 +115,14 @@ func noMemory() *api.Error {
 
 // lend releases a reservation when gRPC is done with a buffer, which is not before the client reads.
 // If a stream or its connection breaks, gRPC may drop the buffer without a word.
-func lend(conn *ingress.Conn, buffer *[]byte, memory *quota.Reservation) rpc.Lent {
+func lend(conn *ingress.Conn, buffer *[]byte, memory *quota.Reservation) grpcutil.Lent {
 	stop := context.AfterFunc(conn.Life, memory.Release)
 	release := func(stop func() bool) {
 		stop()
 		memory.Release()
 	}
 	dropped := runtime.AddCleanup(buffer, release, stop)
-	return rpc.Lent{Buffer: buffer, Returned: func() {
+	return grpcutil.Lent{Buffer: buffer, Returned: func() {
 		dropped.Stop()
 		release(stop)
 	}}

@@ -14,19 +14,19 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/outbox"
-	"github.com/ledgerline/ledgerline/internal/rpc"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
 )
 
 func TestAnAddressHasItsShareOfConnectionsUntilOneCloses(t *testing.T) {
 	const files, share = 512, 512 / 2 * 3 / 4
 	dials := map[string]func(addresses [2]string) (served bool, _ io.Closer){
 		"gRPC": func(addresses [2]string) (bool, io.Closer) {
-			conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(rpc.Credentials(nil)))
+			conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(grpcutil.Credentials(nil)))
 			must(t, err)
 			_, err = api.NewAdminClient(conn).Catalog(t.Context(), &api.CatalogRequest{})
-			return rpc.FromStatus(err).GetCode() != api.Error_OVERLOADED, conn
+			return grpcutil.FromStatus(err).GetCode() != api.Error_OVERLOADED, conn
 		},
 		"HTTP": func(addresses [2]string) (bool, io.Closer) {
 			conn, err := net.Dial("tcp", addresses[1])

@@ -17,16 +17,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/audit"
-	"github.com/ledgerline/ledgerline/internal/budget"
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/diskspace"
-	"github.com/ledgerline/ledgerline/internal/folder"
-	"github.com/ledgerline/ledgerline/internal/marker"
-	"github.com/ledgerline/ledgerline/internal/quota"
-	"github.com/ledgerline/ledgerline/internal/server"
-	"github.com/ledgerline/ledgerline/internal/transport"
-	"github.com/ledgerline/ledgerline/internal/version"
+	"github.com/ledgerline/ledgerline/internal/frontend"
+	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/storage/diskspace"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -145,9 +145,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.transport.Close()
-	n.server = server.New(server.Config{
+	n.server = frontend.New(frontend.Config{
 		Transport: n.transport, Dialer: n.dialer, TLS: serving, Certs: n.certs, Dir: n.Dir, AuditLog: n.audit, Log: n.Log,
-		MemoryBytes: n.MemoryBytes, Memory: quota.NewPool(budget.Requests(n.MemoryBytes)),
+		MemoryBytes: n.MemoryBytes, Memory: quota.NewPool(memory.Requests(n.MemoryBytes)),
 	})
 	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))
 

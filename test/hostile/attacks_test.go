@@ -23,11 +23,11 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/bench/usage"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/rpc"
-	"github.com/ledgerline/ledgerline/internal/token"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -111,7 +111,7 @@ var attacks = []attack{
 const healthCheck = "/grpc.health.v1.Health/Check"
 
 func (c *target) readCatalog() {
-	conn, err := grpc.NewClient(c.Addresses()[0], grpc.WithTransportCredentials(rpc.Credentials(c.TLS())))
+	conn, err := grpc.NewClient(c.Addresses()[0], grpc.WithTransportCredentials(grpcutil.Credentials(c.TLS())))
 	must(c, err)
 	defer conn.Close()
 	c.catalog, err = api.NewAdminClient(conn).Catalog(c.Context(), &api.CatalogRequest{Fresh: true})

@@ -19,10 +19,10 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/access"
-	"github.com/ledgerline/ledgerline/internal/bench/usage"
-	"github.com/ledgerline/ledgerline/internal/local"
-	"github.com/ledgerline/ledgerline/internal/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -90,8 +90,8 @@ func (c *target) dial(config client.Config) *client.Client {
 }
 
 func (c *target) key(table string, right api.Grant_Right) (name, secret string) {
-	name, secret = fmt.Sprint("key", c.keys.Add(1)), access.NewSecret()
-	key := &api.APIKey{Name: name, Hash: access.Hash(secret), Grants: []*api.Grant{{Table: table, Right: right}}}
+	name, secret = fmt.Sprint("key", c.keys.Add(1)), auth.NewSecret()
+	key := &api.APIKey{Name: name, Hash: auth.Hash(secret), Grants: []*api.Grant{{Table: table, Right: right}}}
 	_, err := c.operator.Alter(c.Context(), &api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}})
 	must(c, err)
 	return name, secret

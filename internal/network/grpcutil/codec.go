@@ -32,12 +32,12 @@ func Marshal(v any) (*[]byte, error) {
 	})
 	if !ok {
 		data, err := proto.Marshal(v.(proto.Message))
-		buffer := buffers.Pool.Get(max(len(data), minLentBytes))
+		buffer := bufpool.Pool.Get(max(len(data), minLentBytes))
 		*buffer = append((*buffer)[:0], data...)
 		return buffer, err
 	}
 	size := sized.SizeVT()
-	buffer := buffers.Pool.Get(max(size, minLentBytes))
+	buffer := bufpool.Pool.Get(max(size, minLentBytes))
 	*buffer = (*buffer)[:size]
 	_, err := sized.MarshalToSizedBufferVT(*buffer)
 	return buffer, err

@@ -6,8 +6,8 @@ import (
 	"io"
 	"net"
 
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
 
 // Divert takes a listener's connections for frames, and returns a listener of

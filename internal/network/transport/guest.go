@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/ingress"
-	"github.com/ledgerline/ledgerline/internal/outbox"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
 )
 
 // guestReadsPerPoll bounds how much of the loop one guest takes to read and decrypt.

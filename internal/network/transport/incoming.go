@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/certs"
-	"github.com/ledgerline/ledgerline/internal/framed"
-	"github.com/ledgerline/ledgerline/internal/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 

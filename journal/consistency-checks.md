@@ -52,7 +52,7 @@ Hashing is the lane's background work, as a backfill is: a step of 64 KB off the
 
 ## Where we were wrong
 
-- **Spans of a fixed 16 MB.** With 15 shards checked at once under load, one span finished in 13 s, and a slower disk would have had all of them time out.
+- **Spans of a fixed 16 MB.** With 15 shards checked at once under load, only 11 MB were finished in 13 s, so on a slower disk all of them would have timed out.
   A leader now starts at 256 KB, and sizes its spans to take about 4 s.
 - **The first shard that was due went first.** If a pass took longer than the interval, the later shards were never checked. They now take turns.
 

@@ -31,7 +31,7 @@ Two were also given to chaos, `unindexable-skipped` and `path-not-followed`, and
 In one run of 2,000 schedules, 772 had a random table: 2,453 builds became ready, 453 failed over unindexable records and 288 over duplicates, and 8,573 calls were refused as invalid.
 
 **Where the tests themselves were wrong.** The audit demanded a healthy lag of a query that was rightly refused as too large. And one schedule in those
-2,000 began its audit just before the catalog marked a lost machine away, so that leaders moved and lag was unknown for a moment. The audit now waits for that.
+2,000 began its audit just before the catalog marked a lost machine away, so that leaders moved and lag was unknown for a moment. The audit now waits for that. The new clients also sent request ids of their own where the simulation had cut the ten minutes of a result to seconds (once in some 6,000).
 
 **What it does not cover.** It sends protobuf, so JSON and export are left to the fuzzers and `TestCommands`. It draws only valid definitions and keys, and
 nothing near the 400 KB of a record. A table has at most twelve records, so no list of twenty fills up.

@@ -86,7 +86,7 @@ func (t *randomTable) loop(c *client) {
 // write expects the next of the workload's stamps in the request.
 func (t *randomTable) write(c *client, req *api.WriteRequest, done func(*api.WriteReply)) {
 	t.load.stamps++
-	req.RequestId = fmt.Append(nil, t.load.stamps)
+	req.RequestId = t.load.requestID()
 	c.write(req, func(reply *api.WriteReply) {
 		if len(reply.GetRecord()) > 0 {
 			t.like = history.Decode(reply.Record)

@@ -15,6 +15,9 @@ import (
 // maxDoubts bounds a worker's unknown writes. With that many it only retries.
 const maxDoubts = 8
 
+// maxHeldUp bounds the first tries that a worker keeps back.
+const maxHeldUp = 2
+
 // worker is one client. It makes one call at a time.
 type worker struct {
 	*Workload
@@ -23,6 +26,9 @@ type worker struct {
 	stamps int
 	// doubts are the writes to be tried again, oldest first.
 	doubts []doubt
+	// heldUp are first tries that their retries have overtaken. They arrive at the end of the
+	// run: after their results have expired, if it is long or the nodes' --request-retention is short.
+	heldUp []doubt
 	// tokens are those of its last writes to orders.
 	tokens []string
 	// account is the last one that it signed up.
@@ -122,6 +128,10 @@ func (k *worker) write(req *api.WriteRequest) *history.Op {
 	if req.RequestId = client.NewRequestID(); k.chance(20) {
 		req.RequestId = fmt.Appendf(nil, "%x", k.rng.Uint64())
 	}
+	if req.Op == api.WriteRequest_PUT && len(k.heldUp) < maxHeldUp && k.chance(5) {
+		k.heldUp = append(k.heldUp, doubt{req.CloneVT(), k.now()})
+		req.Retry = true
+	}
 	op := k.Write(req)
 	abandon := op.Failure == history.Unknown && k.chance(3) && k.abandoned.Add(1) <= maxAbandoned
 	if (op.Failure == history.Unknown && !abandon) || (op.Failure == "" && k.chance(3)) {
@@ -150,6 +160,15 @@ func (k *worker) resolve() {
 	for range len(k.doubts) {
 		k.retry()
 	}
+	for _, try := range k.heldUp {
+		late := *k.Caller
+		late.Record = func(op *history.Op) {
+			op.Sent = try.sent // It has been on its way since then.
+			k.Record(op)
+		}
+		late.Write(try.req)
+	}
+	k.heldUp = nil
 }
 
 // conditional makes a write to a record depend, now and then, on what the record is.

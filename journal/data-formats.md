@@ -13,6 +13,7 @@ upgrade an old follower would have skipped part of a new leader's commands, and 
 
 So `wire.MustDecode` checks, for commands, saved state and snapshots alike. Rows that reads decode are exempt, since a checked command wrote them, and of a frame only the kind of each envelope is checked: lookups pay nothing more.
 The check made a new hazard. A client's index definition goes into the log whole, so an unknown field in it would have stopped every replica. The catalog refuses such a request first.
+And we got one thing wrong: an index shard logs an empty command before it is inspected, which the new `default` case took for unknown, so `verify` stopped nodes. No schedule inspects an index; `chaos` showed it at once.
 
 **Using the new.** One number covers commands, state, files and envelopes. A flag for each feature would allow more mixtures than we could test.
 Each node's entry in the catalog has the range that its program knows, and the catalog's leader raises the cluster's format once every node is up and knows a higher one.

@@ -42,3 +42,5 @@ It is not proof against a caller who sets out to collide with its own writes.
 
 Two schedules in five keep results for one or three seconds. In all of them clients hold first tries and retries up for as long as six, use one id for two writes, and draw ids by clocks that are up to an hour off.
 Four planted bugs each take one rule away: `reused-id-acknowledged`, `retry-leaves-no-tombstone`, `late-retry-not-refused` and `dropped-tombstone-forgotten`.
+
+`chaos` reuses ids too, and holds some first tries back until its end. With `--node-flags=--request-retention=30s`, one minute on four nodes found 150 violations in a build without tombstones, and none with them.

@@ -140,7 +140,6 @@ func (m *machine) Apply(data []byte) any {
 	case c.Spread != nil:
 		m.widen(c.Spread)
 	case len(data) == 0: // It only orders an inspection after the commands before it.
-	case len(data) == 0: // It only waits its turn in the log: see inspect.go.
 	case !c.Validated && !c.Lost && !c.Retired:
 		panic(fmt.Errorf("a command of index shard %d is %w", m.id, wire.ErrUnknown))
 	default:

@@ -21,10 +21,10 @@ type Request struct {
 	From Address
 	// Deadline is on the clock of Env.Now.
 	Deadline time.Duration
-	// Attested says that the caller offers to confirm the leader by itself.
-	Attested bool
-	// Tenure is set if the host has accepted that, so a read need not call Confirm.
-	Tenure *wire.Tenure
+	// CallerChecks says that the caller is making the ReadIndex round itself. A barrier
+	// may then pass at once, and set the Leadership that the caller is to check.
+	CallerChecks bool
+	Leadership   *wire.Leadership
 	// Proposed must be set once the request may yet take effect. From then on
 	// the host says OUTCOME_UNKNOWN instead of "nothing was written".
 	Proposed bool
@@ -35,7 +35,11 @@ type Request struct {
 	// Memory is what Reserve draws on.
 	Memory *quota.Pool
 
-	respond     func(*wire.Reply)
+	respond func(*wire.Reply)
+	// While a barrier overlaps the work, holding is set and a reply waits in held.
+	holding bool
+	held    *wire.Reply
+
 	reservation *quota.Reservation
 	reserved    int
 }
@@ -50,6 +54,10 @@ func (r *Request) Answered() bool { return r.respond == nil }
 
 // Reply answers the request, unless it has been answered.
 func (r *Request) Reply(reply *wire.Reply) {
+	if r.holding && reply.Error == nil {
+		r.held = reply
+		return
+	}
 	if respond := r.respond; respond != nil {
 		r.respond = nil
 		if r.reservation != nil {
@@ -57,6 +65,19 @@ func (r *Request) Reply(reply *wire.Reply) {
 		}
 		respond(reply)
 	}
+}
+
+// Overlap begins a barrier, and lets the work go on meanwhile. Any reply but an error is held back until the barrier
+// has passed, which is when passed is called. It suits only a leader, and only what it alone could have outdated.
+func (r *Request) Overlap(term Term, passed func()) {
+	r.holding = true
+	term.Barrier(r, func() {
+		r.holding = false
+		passed()
+		if r.held != nil {
+			r.Reply(r.held)
+		}
+	})
 }
 
 // Reserve says how many bytes the work on the request is about to hold in all. They are charged to its

@@ -47,10 +47,21 @@ type Machine interface {
 	Checksum(sum io.Writer) Hasher
 	// Lead is called once this replica leads and has applied every earlier term.
 	Lead(Term) Leader
-	// Follow offers a request to a replica that does not lead. It returns false
-	// to have the caller sent on to the leader.
-	Follow(Env, *Request) bool
+	// Read is called once for each replica. Its Reader serves while the replica does not lead.
+	Read(Replica) Reader
 }
+
+// Reader serves reads on any replica. A Leader has one of its own, which may know more.
+type Reader interface {
+	// Read returns false if the request is not for it, so that the caller is sent on to the leader.
+	Read(*Request) bool
+}
+
+// NoReader leaves every request to the leader.
+type NoReader struct{}
+
+// Read implements Reader.
+func (NoReader) Read(*Request) bool { return false }
 
 // Leader serves a shard for one term.
 type Leader interface {
@@ -84,19 +95,22 @@ type Env interface {
 	Tell(to Address, req *wire.Request)
 }
 
+// Replica is an Env for any of a shard's replicas.
+type Replica interface {
+	Env
+	// Barrier calls done once this replica has applied all that was committed when it was called.
+	// It is the one way to make a read safe: whatever is answered from the state after that, and was
+	// not decided by a log entry, is linearizable. If it cannot, the host answers the request.
+	Barrier(req *Request, done func())
+}
+
 // Term is an Env for a leader.
 type Term interface {
-	Env
+	Replica
 	Number() uint64
 	// Propose logs a command, which must not begin with a zero byte. Commands apply in the order proposed, and done,
 	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))
-	// Confirm calls done once a majority has, after this call, acknowledged
-	// this leader, and all that was committed before is applied: a ReadIndex.
-	Confirm(done func())
-	// ConfirmSoon is Confirm for those who can wait until the next tick, and so
-	// share a round with more callers.
-	ConfirmSoon(done func())
 	// FullDisk returns the fullest of the disks that this shard writes to, or nil if all have room.
 	FullDisk() *wire.FullDisk
 	// Background runs job when the lane can spare the time. Until job calls

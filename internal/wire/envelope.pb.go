@@ -75,10 +75,12 @@ type Envelope struct {
 	FromShard uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	// Pairs a reply with its request. A request without it wants no reply.
 	Call uint64 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`
-	// With a request: the caller is asking the followers itself, and will take an unconfirmed reply.
-	Attested bool `protobuf:"varint,13,opt,name=attested,proto3" json:"attested,omitempty"`
-	// With a reply: it is not confirmed.
-	Tenure *Tenure `protobuf:"bytes,14,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	// With a request: the caller is making the ReadIndex round itself.
+	CallerChecks bool `protobuf:"varint,13,opt,name=caller_checks,json=callerChecks,proto3" json:"caller_checks,omitempty"`
+	// With the reply to that: it stands only if the followers' answers bear this out.
+	Leadership *Leadership `protobuf:"bytes,14,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// With a reply: its request was urgent.
+	Urgent bool `protobuf:"varint,41,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// To a courier: the node that it is for.
 	Onward uint32 `protobuf:"varint,30,opt,name=onward,proto3" json:"onward,omitempty"`
 	// From a courier: the node that sent it.
@@ -90,7 +92,7 @@ type Envelope struct {
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
-	//	*Envelope_Confirm
+	//	*Envelope_ReadIndex
 	//	*Envelope_Request
 	//	*Envelope_Reply
 	//	*Envelope_RejoinQuery
@@ -157,18 +159,25 @@ func (x *Envelope) GetCall() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetAttested() bool {
+func (x *Envelope) GetCallerChecks() bool {
 	if x != nil {
-		return x.Attested
+		return x.CallerChecks
 	}
 	return false
 }
 
-func (x *Envelope) GetTenure() *Tenure {
+func (x *Envelope) GetLeadership() *Leadership {
 	if x != nil {
-		return x.Tenure
+		return x.Leadership
 	}
 	return nil
+}
+
+func (x *Envelope) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 func (x *Envelope) GetOnward() uint32 {
@@ -215,10 +224,10 @@ func (x *Envelope) GetRaft() *RaftMessage {
 	return nil
 }
 
-func (x *Envelope) GetConfirm() *Confirm {
+func (x *Envelope) GetReadIndex() *ReadIndex {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_Confirm); ok {
-			return x.Confirm
+		if x, ok := x.Body.(*Envelope_ReadIndex); ok {
+			return x.ReadIndex
 		}
 	}
 	return nil
@@ -322,8 +331,8 @@ type Envelope_Raft struct {
 	Raft *RaftMessage `protobuf:"bytes,4,opt,name=raft,proto3,oneof"`
 }
 
-type Envelope_Confirm struct {
-	Confirm *Confirm `protobuf:"bytes,5,opt,name=confirm,proto3,oneof"`
+type Envelope_ReadIndex struct {
+	ReadIndex *ReadIndex `protobuf:"bytes,5,opt,name=read_index,json=readIndex,proto3,oneof"`
 }
 
 type Envelope_Request struct {
@@ -368,7 +377,7 @@ type Envelope_CrashVector struct {
 
 func (*Envelope_Raft) isEnvelope_Body() {}
 
-func (*Envelope_Confirm) isEnvelope_Body() {}
+func (*Envelope_ReadIndex) isEnvelope_Body() {}
 
 func (*Envelope_Request) isEnvelope_Body() {}
 
@@ -401,6 +410,8 @@ type Request struct {
 	Detour bool `protobuf:"varint,30,opt,name=detour,proto3" json:"detour,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
+	// A follower may answer a read, though it must ask its leader how far to catch up.
+	AnyReplica bool `protobuf:"varint,41,opt,name=any_replica,json=anyReplica,proto3" json:"any_replica,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Write
@@ -421,6 +432,7 @@ type Request struct {
 	//	*Request_Inspect
 	//	*Request_CheckReplicas
 	//	*Request_Repair
+	//	*Request_AskIndex
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -482,6 +494,13 @@ func (x *Request) GetAccount() uint64 {
 		return x.Account
 	}
 	return 0
+}
+
+func (x *Request) GetAnyReplica() bool {
+	if x != nil {
+		return x.AnyReplica
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -653,6 +672,15 @@ func (x *Request) GetRepair() *Repair {
 	return nil
 }
 
+func (x *Request) GetAskIndex() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AskIndex); ok {
+			return x.AskIndex
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -730,6 +758,11 @@ type Request_Repair struct {
 	Repair *Repair `protobuf:"bytes,22,opt,name=repair,proto3,oneof"`
 }
 
+type Request_AskIndex struct {
+	// From a follower to its leader. It is answered with `read_index`.
+	AskIndex bool `protobuf:"varint,46,opt,name=ask_index,json=askIndex,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -765,6 +798,8 @@ func (*Request_Inspect) isRequest_Op() {}
 func (*Request_CheckReplicas) isRequest_Op() {}
 
 func (*Request_Repair) isRequest_Op() {}
+
+func (*Request_AskIndex) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -839,6 +874,7 @@ type Reply struct {
 	//	*Reply_Expect
 	//	*Reply_MarkedInTerm
 	//	*Reply_Inspect
+	//	*Reply_ReadIndex
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
 	Result        isReply_Result `protobuf_oneof:"result"`
@@ -1005,6 +1041,15 @@ func (x *Reply) GetInspect() *InspectReply {
 	return nil
 }
 
+func (x *Reply) GetReadIndex() *LogEnd {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_ReadIndex); ok {
+			return x.ReadIndex
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetCheckReplicas() *api.CheckReplicasReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_CheckReplicas); ok {
@@ -1076,6 +1121,10 @@ type Reply_Inspect struct {
 	Inspect *InspectReply `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
 }
 
+type Reply_ReadIndex struct {
+	ReadIndex *LogEnd `protobuf:"bytes,46,opt,name=read_index,json=readIndex,proto3,oneof"`
+}
+
 type Reply_CheckReplicas struct {
 	CheckReplicas *api.CheckReplicasReply `protobuf:"bytes,45,opt,name=check_replicas,json=checkReplicas,proto3,oneof"`
 }
@@ -1108,6 +1157,8 @@ func (*Reply_MarkedInTerm) isReply_Result() {}
 
 func (*Reply_Inspect) isReply_Result() {}
 
+func (*Reply_ReadIndex) isReply_Result() {}
+
 func (*Reply_CheckReplicas) isReply_Result() {}
 
 func (*Reply_Chunk) isReply_Result() {}
@@ -1118,21 +1169,25 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xd1\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x85\b\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x02 \x01(\rR\tfromShard\x12\x12\n" +
-	"\x04call\x18\x03 \x01(\x04R\x04call\x12\x1a\n" +
-	"\battested\x18\r \x01(\bR\battested\x12/\n" +
-	"\x06tenure\x18\x0e \x01(\v2\x17.ledgerline.wire.TenureR\x06tenure\x12\x16\n" +
+	"\x04call\x18\x03 \x01(\x04R\x04call\x12#\n" +
+	"\rcaller_checks\x18\r \x01(\bR\fcallerChecks\x12;\n" +
+	"\n" +
+	"leadership\x18\x0e \x01(\v2\x1b.ledgerline.wire.LeadershipR\n" +
+	"leadership\x12\x16\n" +
+	"\x06urgent\x18) \x01(\bR\x06urgent\x12\x16\n" +
 	"\x06onward\x18\x1e \x01(\rR\x06onward\x12\x16\n" +
 	"\x06origin\x18\x1f \x01(\rR\x06origin\x12\x16\n" +
 	"\x06detour\x18  \x01(\bR\x06detour\x12\x1f\n" +
 	"\vvector_hash\x18( \x01(\x06R\n" +
 	"vectorHash\x122\n" +
-	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x124\n" +
-	"\aconfirm\x18\x05 \x01(\v2\x18.ledgerline.wire.ConfirmH\x00R\aconfirm\x124\n" +
+	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x12;\n" +
+	"\n" +
+	"read_index\x18\x05 \x01(\v2\x1a.ledgerline.wire.ReadIndexH\x00R\treadIndex\x124\n" +
 	"\arequest\x18\x06 \x01(\v2\x18.ledgerline.wire.RequestH\x00R\arequest\x12.\n" +
 	"\x05reply\x18\a \x01(\v2\x16.ledgerline.wire.ReplyH\x00R\x05reply\x12A\n" +
 	"\frejoin_query\x18\b \x01(\v2\x1c.ledgerline.wire.RejoinQueryH\x00R\vrejoinQuery\x12D\n" +
@@ -1144,13 +1199,15 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12+\n" +
 	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
-	"\x04body\"\xb3\b\n" +
+	"\x04body\"\xf3\b\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06detour\x18\x1e \x01(\bR\x06detour\x12\x18\n" +
-	"\aaccount\x18( \x01(\x04R\aaccount\x123\n" +
+	"\aaccount\x18( \x01(\x04R\aaccount\x12\x1f\n" +
+	"\vany_replica\x18) \x01(\bR\n" +
+	"anyReplica\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
 	"\x03get\x18\x04 \x01(\v2\x19.ledgerline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +
@@ -1169,11 +1226,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06expect\x18\x14 \x01(\v2\x17.ledgerline.wire.ExpectH\x00R\x06expect\x124\n" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
-	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repairB\x04\n" +
+	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12\x1d\n" +
+	"\task_index\x18. \x01(\bH\x00R\baskIndexB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xc2\x06\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xfc\x06\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -1188,7 +1246,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
 	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x12&\n" +
 	"\x0emarked_in_term\x18\t \x01(\x04H\x00R\fmarkedInTerm\x129\n" +
-	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
+	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x128\n" +
+	"\n" +
+	"read_index\x18. \x01(\v2\x17.ledgerline.wire.LogEndH\x00R\treadIndex\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
@@ -1212,9 +1272,9 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Request)(nil),                  // 2: ledgerline.wire.Request
 	(*Relay)(nil),                    // 3: ledgerline.wire.Relay
 	(*Reply)(nil),                    // 4: ledgerline.wire.Reply
-	(*Tenure)(nil),                   // 5: ledgerline.wire.Tenure
+	(*Leadership)(nil),               // 5: ledgerline.wire.Leadership
 	(*RaftMessage)(nil),              // 6: ledgerline.wire.RaftMessage
-	(*Confirm)(nil),                  // 7: ledgerline.wire.Confirm
+	(*ReadIndex)(nil),                // 7: ledgerline.wire.ReadIndex
 	(*RejoinQuery)(nil),              // 8: ledgerline.wire.RejoinQuery
 	(*RejoinAnswer)(nil),             // 9: ledgerline.wire.RejoinAnswer
 	(*Mend)(nil),                     // 10: ledgerline.wire.Mend
@@ -1250,14 +1310,15 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*CatalogReply)(nil),             // 40: ledgerline.wire.CatalogReply
 	(*ExpectReply)(nil),              // 41: ledgerline.wire.ExpectReply
 	(*InspectReply)(nil),             // 42: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 43: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 44: ledgerline.wire.ChunkReply
+	(*LogEnd)(nil),                   // 43: ledgerline.wire.LogEnd
+	(*api.CheckReplicasReply)(nil),   // 44: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 45: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
-	5,  // 1: ledgerline.wire.Envelope.tenure:type_name -> ledgerline.wire.Tenure
+	5,  // 1: ledgerline.wire.Envelope.leadership:type_name -> ledgerline.wire.Leadership
 	6,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
-	7,  // 3: ledgerline.wire.Envelope.confirm:type_name -> ledgerline.wire.Confirm
+	7,  // 3: ledgerline.wire.Envelope.read_index:type_name -> ledgerline.wire.ReadIndex
 	2,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
 	4,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
 	8,  // 6: ledgerline.wire.Envelope.rejoin_query:type_name -> ledgerline.wire.RejoinQuery
@@ -1299,13 +1360,14 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	40, // 42: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
 	41, // 43: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
 	42, // 44: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	43, // 45: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	44, // 46: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	43, // 45: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
+	44, // 46: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	45, // 47: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1320,7 +1382,7 @@ func file_internal_wire_envelope_proto_init() {
 	file_internal_wire_verify_proto_init()
 	file_internal_wire_envelope_proto_msgTypes[1].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
-		(*Envelope_Confirm)(nil),
+		(*Envelope_ReadIndex)(nil),
 		(*Envelope_Request)(nil),
 		(*Envelope_Reply)(nil),
 		(*Envelope_RejoinQuery)(nil),
@@ -1351,6 +1413,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Inspect)(nil),
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
+		(*Request_AskIndex)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[4].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -1365,6 +1428,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Expect)(nil),
 		(*Reply_MarkedInTerm)(nil),
 		(*Reply_Inspect)(nil),
+		(*Reply_ReadIndex)(nil),
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
 	}

@@ -52,8 +52,9 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.ToShard = m.ToShard
 	r.FromShard = m.FromShard
 	r.Call = m.Call
-	r.Attested = m.Attested
-	r.Tenure = m.Tenure.CloneVT()
+	r.CallerChecks = m.CallerChecks
+	r.Leadership = m.Leadership.CloneVT()
+	r.Urgent = m.Urgent
 	r.Onward = m.Onward
 	r.Origin = m.Origin
 	r.Detour = m.Detour
@@ -81,12 +82,12 @@ func (m *Envelope_Raft) CloneVT() isEnvelope_Body {
 	return r
 }
 
-func (m *Envelope_Confirm) CloneVT() isEnvelope_Body {
+func (m *Envelope_ReadIndex) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_Confirm)(nil)
+		return (*Envelope_ReadIndex)(nil)
 	}
-	r := new(Envelope_Confirm)
-	r.Confirm = m.Confirm.CloneVT()
+	r := new(Envelope_ReadIndex)
+	r.ReadIndex = m.ReadIndex.CloneVT()
 	return r
 }
 
@@ -189,6 +190,7 @@ func (m *Request) CloneVT() *Request {
 	r.TimeoutMs = m.TimeoutMs
 	r.Detour = m.Detour
 	r.Account = m.Account
+	r.AnyReplica = m.AnyReplica
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -409,6 +411,15 @@ func (m *Request_Repair) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AskIndex) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AskIndex)(nil)
+	}
+	r := new(Request_AskIndex)
+	r.AskIndex = m.AskIndex
+	return r
+}
+
 func (m *Relay) CloneVT() *Relay {
 	if m == nil {
 		return (*Relay)(nil)
@@ -592,6 +603,15 @@ func (m *Reply_Inspect) CloneVT() isReply_Result {
 	return r
 }
 
+func (m *Reply_ReadIndex) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_ReadIndex)(nil)
+	}
+	r := new(Reply_ReadIndex)
+	r.ReadIndex = m.ReadIndex.CloneVT()
+	return r
+}
+
 func (m *Reply_CheckReplicas) CloneVT() isReply_Result {
 	if m == nil {
 		return (*Reply_CheckReplicas)(nil)
@@ -676,10 +696,10 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.Call != that.Call {
 		return false
 	}
-	if this.Attested != that.Attested {
+	if this.CallerChecks != that.CallerChecks {
 		return false
 	}
-	if !this.Tenure.EqualVT(that.Tenure) {
+	if !this.Leadership.EqualVT(that.Leadership) {
 		return false
 	}
 	if this.Onward != that.Onward {
@@ -692,6 +712,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.VectorHash != that.VectorHash {
+		return false
+	}
+	if this.Urgent != that.Urgent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -729,8 +752,8 @@ func (this *Envelope_Raft) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_Confirm) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_Confirm)
+func (this *Envelope_ReadIndex) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_ReadIndex)
 	if !ok {
 		return false
 	}
@@ -740,12 +763,12 @@ func (this *Envelope_Confirm) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Confirm, that.Confirm; p != q {
+	if p, q := this.ReadIndex, that.ReadIndex; p != q {
 		if p == nil {
-			p = &Confirm{}
+			p = &ReadIndex{}
 		}
 		if q == nil {
-			q = &Confirm{}
+			q = &ReadIndex{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1030,6 +1053,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Account != that.Account {
+		return false
+	}
+	if this.AnyReplica != that.AnyReplica {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1522,6 +1548,23 @@ func (this *Request_CheckReplicas) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_AskIndex) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_AskIndex)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AskIndex != that.AskIndex {
+		return false
+	}
+	return true
+}
+
 func (this *Relay) EqualVT(that *Relay) bool {
 	if this == that {
 		return true
@@ -1948,6 +1991,31 @@ func (this *Reply_CheckReplicas) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
+func (this *Reply_ReadIndex) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_ReadIndex)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReadIndex, that.ReadIndex; p != q {
+		if p == nil {
+			p = &LogEnd{}
+		}
+		if q == nil {
+			q = &LogEnd{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Frame) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2032,6 +2100,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Urgent {
+		i--
+		if m.Urgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.VectorHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VectorHash))
@@ -2066,8 +2146,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Tenure != nil {
-		size, err := m.Tenure.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Leadership != nil {
+		size, err := m.Leadership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2076,9 +2156,9 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	if m.Attested {
+	if m.CallerChecks {
 		i--
-		if m.Attested {
+		if m.CallerChecks {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2123,15 +2203,15 @@ func (m *Envelope_Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_Confirm) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_ReadIndex) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_ReadIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Confirm != nil {
-		size, err := m.Confirm.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReadIndex != nil {
+		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2374,6 +2454,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AnyReplica {
+		i--
+		if m.AnyReplica {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Account != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
@@ -2843,6 +2935,25 @@ func (m *Request_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_AskIndex) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AskIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AskIndex {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3304,6 +3415,27 @@ func (m *Reply_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Reply_ReadIndex) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_ReadIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReadIndex != nil {
+		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Frame) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3338,11 +3470,11 @@ func (m *Envelope) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.Attested {
+	if m.CallerChecks {
 		n += 2
 	}
-	if m.Tenure != nil {
-		l = m.Tenure.SizeVT()
+	if m.Leadership != nil {
+		l = m.Leadership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Onward != 0 {
@@ -3356,6 +3488,9 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.VectorHash != 0 {
 		n += 10
+	}
+	if m.Urgent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3373,14 +3508,14 @@ func (m *Envelope_Raft) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Envelope_Confirm) SizeVT() (n int) {
+func (m *Envelope_ReadIndex) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Confirm != nil {
-		l = m.Confirm.SizeVT()
+	if m.ReadIndex != nil {
+		l = m.ReadIndex.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3525,6 +3660,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Account != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Account))
+	}
+	if m.AnyReplica {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3788,6 +3926,15 @@ func (m *Request_CheckReplicas) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_AskIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Relay) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4032,6 +4179,18 @@ func (m *Reply_CheckReplicas) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Reply_ReadIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReadIndex != nil {
+		l = m.ReadIndex.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -4246,7 +4405,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4273,16 +4432,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_Confirm); ok {
-				if err := oneof.Confirm.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_ReadIndex); ok {
+				if err := oneof.ReadIndex.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Confirm{}
+				v := &ReadIndex{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_Confirm{Confirm: v}
+				m.Body = &Envelope_ReadIndex{ReadIndex: v}
 			}
 			iNdEx = postIndex
 		case 6:
@@ -4574,7 +4733,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Attested", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerChecks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4591,10 +4750,10 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Attested = bool(v != 0)
+			m.CallerChecks = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Leadership", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4621,10 +4780,10 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Tenure == nil {
-				m.Tenure = &Tenure{}
+			if m.Leadership == nil {
+				m.Leadership = &Leadership{}
 			}
-			if err := m.Tenure.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Leadership.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4737,6 +4896,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VectorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Urgent = bool(v != 0)
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
@@ -5740,6 +5919,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyReplica", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnyReplica = bool(v != 0)
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckReplicas", wireType)
@@ -5797,6 +5996,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_CheckReplicas{CheckReplicas: v}
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_AskIndex{AskIndex: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6657,6 +6877,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_CheckReplicas{CheckReplicas: v}
+			}
+			iNdEx = postIndex
+		case 46:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_ReadIndex); ok {
+				if err := oneof.ReadIndex.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LogEnd{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_ReadIndex{ReadIndex: v}
 			}
 			iNdEx = postIndex
 		default:

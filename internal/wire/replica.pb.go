@@ -208,8 +208,8 @@ func (x *RaftEntry) GetData() []byte {
 	return nil
 }
 
-// Confirm is one round of a ReadIndex, or with `ack` its answer.
-type Confirm struct {
+// ReadIndex asks a follower for its term, in one round. With `ack` it is the answer.
+type ReadIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
@@ -224,20 +224,20 @@ type Confirm struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Confirm) Reset() {
-	*x = Confirm{}
+func (x *ReadIndex) Reset() {
+	*x = ReadIndex{}
 	mi := &file_internal_wire_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Confirm) String() string {
+func (x *ReadIndex) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Confirm) ProtoMessage() {}
+func (*ReadIndex) ProtoMessage() {}
 
-func (x *Confirm) ProtoReflect() protoreflect.Message {
+func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -249,62 +249,62 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
-func (*Confirm) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
+func (*ReadIndex) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Confirm) GetFrom() uint64 {
+func (x *ReadIndex) GetFrom() uint64 {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *Confirm) GetTo() uint64 {
+func (x *ReadIndex) GetTo() uint64 {
 	if x != nil {
 		return x.To
 	}
 	return 0
 }
 
-func (x *Confirm) GetTerm() uint64 {
+func (x *ReadIndex) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Confirm) GetRound() uint64 {
+func (x *ReadIndex) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *Confirm) GetAck() bool {
+func (x *ReadIndex) GetAck() bool {
 	if x != nil {
 		return x.Ack
 	}
 	return false
 }
 
-func (x *Confirm) GetCurrent() uint64 {
+func (x *ReadIndex) GetCurrent() uint64 {
 	if x != nil {
 		return x.Current
 	}
 	return 0
 }
 
-func (x *Confirm) GetVectorHash() uint64 {
+func (x *ReadIndex) GetVectorHash() uint64 {
 	if x != nil {
 		return x.VectorHash
 	}
 	return 0
 }
 
-// Tenure is a leader's word that it leads, for the caller to check with its followers.
-type Tenure struct {
+// Leadership is a leader's word that it leads, for the caller to check with its followers.
+type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The other voters.
@@ -314,20 +314,20 @@ type Tenure struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tenure) Reset() {
-	*x = Tenure{}
+func (x *Leadership) Reset() {
+	*x = Leadership{}
 	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tenure) String() string {
+func (x *Leadership) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tenure) ProtoMessage() {}
+func (*Leadership) ProtoMessage() {}
 
-func (x *Tenure) ProtoReflect() protoreflect.Message {
+func (x *Leadership) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -339,26 +339,26 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
-func (*Tenure) Descriptor() ([]byte, []int) {
+// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
+func (*Leadership) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Tenure) GetTerm() uint64 {
+func (x *Leadership) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Tenure) GetFollowers() []uint64 {
+func (x *Leadership) GetFollowers() []uint64 {
 	if x != nil {
 		return x.Followers
 	}
 	return nil
 }
 
-func (x *Tenure) GetVectorHash() uint64 {
+func (x *Leadership) GetVectorHash() uint64 {
 	if x != nil {
 		return x.VectorHash
 	}
@@ -1508,8 +1508,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa4\x01\n" +
-	"\aConfirm\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa6\x01\n" +
+	"\tReadIndex\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
@@ -1517,8 +1517,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x18\n" +
 	"\acurrent\x18\x06 \x01(\x04R\acurrent\x12\x1f\n" +
 	"\vvector_hash\x18\a \x01(\x06R\n" +
-	"vectorHash\"[\n" +
-	"\x06Tenure\x12\x12\n" +
+	"vectorHash\"_\n" +
+	"\n" +
+	"Leadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
@@ -1631,8 +1632,8 @@ var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
-	(*Confirm)(nil),         // 2: ledgerline.wire.Confirm
-	(*Tenure)(nil),          // 3: ledgerline.wire.Tenure
+	(*ReadIndex)(nil),       // 2: ledgerline.wire.ReadIndex
+	(*Leadership)(nil),      // 3: ledgerline.wire.Leadership
 	(*Group)(nil),           // 4: ledgerline.wire.Group
 	(*GroupChange)(nil),     // 5: ledgerline.wire.GroupChange
 	(*Applied)(nil),         // 6: ledgerline.wire.Applied

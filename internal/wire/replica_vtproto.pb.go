@@ -82,11 +82,11 @@ func (m *RaftEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Confirm) CloneVT() *Confirm {
+func (m *ReadIndex) CloneVT() *ReadIndex {
 	if m == nil {
-		return (*Confirm)(nil)
+		return (*ReadIndex)(nil)
 	}
-	r := new(Confirm)
+	r := new(ReadIndex)
 	r.From = m.From
 	r.To = m.To
 	r.Term = m.Term
@@ -101,15 +101,15 @@ func (m *Confirm) CloneVT() *Confirm {
 	return r
 }
 
-func (m *Confirm) CloneMessageVT() proto.Message {
+func (m *ReadIndex) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Tenure) CloneVT() *Tenure {
+func (m *Leadership) CloneVT() *Leadership {
 	if m == nil {
-		return (*Tenure)(nil)
+		return (*Leadership)(nil)
 	}
-	r := new(Tenure)
+	r := new(Leadership)
 	r.Term = m.Term
 	r.VectorHash = m.VectorHash
 	if rhs := m.Followers; rhs != nil {
@@ -124,7 +124,7 @@ func (m *Tenure) CloneVT() *Tenure {
 	return r
 }
 
-func (m *Tenure) CloneMessageVT() proto.Message {
+func (m *Leadership) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -614,7 +614,7 @@ func (this *RaftEntry) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Confirm) EqualVT(that *Confirm) bool {
+func (this *ReadIndex) EqualVT(that *ReadIndex) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -644,14 +644,14 @@ func (this *Confirm) EqualVT(that *Confirm) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Confirm) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Confirm)
+func (this *ReadIndex) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReadIndex)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *Tenure) EqualVT(that *Tenure) bool {
+func (this *Leadership) EqualVT(that *Leadership) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -675,8 +675,8 @@ func (this *Tenure) EqualVT(that *Tenure) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tenure) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Tenure)
+func (this *Leadership) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Leadership)
 	if !ok {
 		return false
 	}
@@ -1424,7 +1424,7 @@ func (m *RaftEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Confirm) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadIndex) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1437,12 +1437,12 @@ func (m *Confirm) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Confirm) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadIndex) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1498,7 +1498,7 @@ func (m *Confirm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tenure) MarshalVT() (dAtA []byte, err error) {
+func (m *Leadership) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1511,12 +1511,12 @@ func (m *Tenure) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tenure) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Leadership) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tenure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2700,7 +2700,7 @@ func (m *RaftEntry) SizeVT() (n int) {
 	return n
 }
 
-func (m *Confirm) SizeVT() (n int) {
+func (m *ReadIndex) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2731,7 +2731,7 @@ func (m *Confirm) SizeVT() (n int) {
 	return n
 }
 
-func (m *Tenure) SizeVT() (n int) {
+func (m *Leadership) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3594,7 +3594,7 @@ func (m *RaftEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ReadIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3617,10 +3617,10 @@ func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Confirm: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadIndex: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Confirm: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadIndex: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3770,7 +3770,7 @@ func (m *Confirm) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tenure) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3793,10 +3793,10 @@ func (m *Tenure) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tenure: wiretype end group for non-group")
+			return fmt.Errorf("proto: Leadership: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tenure: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Leadership: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

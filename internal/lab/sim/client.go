@@ -51,6 +51,7 @@ func (c *client) send(node, shard uint32, req *wire.Request, done func(*wire.Rep
 		timeout, latency = c.timeout, c.latency
 	}
 	req = req.CloneVT()
+	req.AnyReplica = c.timeout == 0 && c.chance(30)
 	req.CatalogVersion, req.TimeoutMs = c.view.Version, uint32(timeout.Milliseconds())
 	finish := func(reply *wire.Reply, err error) {
 		if first := done; first != nil {

@@ -133,8 +133,8 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
 
-func (w *watched) Follow(env shard.Env, req *shard.Request) bool {
-	return w.Machine.Follow(watchedEnv{env, w}, req)
+func (w *watched) Read(env shard.Replica) shard.Reader {
+	return w.Machine.Read(watchedEnv{env, w})
 }
 
 // A stale read at a base shard reaches a client only if its very record has
@@ -148,8 +148,8 @@ type watchedLeader struct {
 }
 
 func (l watchedLeader) Serve(req *shard.Request) {
-	if req.Tenure != nil {
-		l.process.stats.Attested++
+	if req.CallerChecks {
+		l.process.stats.CallerChecked++
 	}
 	if intent := req.GetIntent(); intent != nil {
 		l.noteMark(intent)
@@ -158,7 +158,7 @@ func (l watchedLeader) Serve(req *shard.Request) {
 }
 
 type watchedEnv struct {
-	shard.Env
+	shard.Replica
 	*watched
 }
 
@@ -168,7 +168,7 @@ func (e watchedEnv) Call(to uint32, req *wire.Request, timeout time.Duration, do
 		pushed, term = t.pushed, t.term
 	}
 	sent := e.process.now
-	e.Env.Call(to, req, timeout, func(reply *wire.Reply) {
+	e.Replica.Call(to, req, timeout, func(reply *wire.Reply) {
 		if read := reply.GetRead(); read != nil && read.Lsn < pushed {
 			e.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was pushed", e.id, to, read.Lsn, pushed)
 		}

@@ -26,8 +26,8 @@ const (
 	maxDoubts = 16
 	// The same node is asked again after this long, in case a message was lost.
 	resendAfter = 700 * time.Millisecond
-	// A leader whose tenure is not borne out in this time is asked to confirm itself.
-	attestWithin = 25 * time.Millisecond
+	// A leader whose leadership is not borne out in this time is asked to confirm itself.
+	checkWithin = 25 * time.Millisecond
 	// So many hints are followed at once. More mean that replicas point at each other.
 	eagerHints = 3
 )
@@ -65,7 +65,7 @@ type call struct {
 	// carried is set while the first try is on its way through a courier.
 	carried bool
 
-	attestation *attestation // nil unless this is the first try of a read
+	check *check // nil unless this is the first try of a read
 }
 
 // New makes a router. It uses couriers in a cluster of over courierAbove nodes.
@@ -98,11 +98,11 @@ func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration,
 	if leader == 0 || r.unreachable(leader) {
 		leader = r.nextMember(to, leader)
 	}
-	if req.GetRead() != nil {
-		r.attest(c, leader)
+	if req.OnlyReads() {
+		r.askFollowers(c, leader)
 	}
 	c.target, c.sentAt = leader, r.lane.Now()
-	if !req.GetFetch().GetRoutine() || !r.carry(c) {
+	if req.Priority() != wire.Routine || !r.carry(c) {
 		r.send(c, leader)
 	}
 }
@@ -113,12 +113,12 @@ func (r *Router) Receive(from uint32, e *wire.Envelope) {
 	r.noteWay(from, e)
 	switch c := r.open[e.Call]; {
 	case c == nil:
-	case e.Tenure != nil:
-		r.unconfirmed(c, from, e.Tenure, e.GetReply())
+	case e.Leadership != nil:
+		r.unconfirmed(c, from, e.Leadership, e.GetReply())
 	case e.GetReply() != nil:
 		r.replied(c, from, e.GetReply())
 	default:
-		r.attested(c, e.GetConfirm())
+		r.followerAnswered(c, e.GetReadIndex())
 	}
 }
 
@@ -196,7 +196,7 @@ func (r *Router) askOthers() {
 			if other == c.target {
 				other = r.nextMember(shard, other)
 			}
-			c.stopAttesting()
+			c.stopChecking()
 			r.send(c, other)
 		}
 	}
@@ -216,7 +216,7 @@ func (r *Router) chase(c *call, now time.Duration) {
 		if waited >= carriedWithin {
 			r.aim(c, c.target)
 		}
-	case waited >= resendAfter, c.attestation != nil && c.attestation.tenure != nil && waited >= attestWithin:
+	case waited >= resendAfter, c.check != nil && c.check.leadership != nil && waited >= checkWithin:
 		r.aim(c, c.target)
 	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
 		r.doubted = append(r.doubted, c)
@@ -224,7 +224,7 @@ func (r *Router) chase(c *call, now time.Duration) {
 }
 
 func (r *Router) aim(c *call, node uint32) {
-	c.stopAttesting()
+	c.stopChecking()
 	c.target, c.sentAt = node, r.lane.Now()
 	r.send(c, node)
 }

@@ -271,8 +271,8 @@ func (h *Host) Reports() (reports []*wire.Report, replicas int) {
 
 // Stats counts what the host has done since it started.
 type Stats struct {
-	Elections, Entries, Commands, Confirms, Fetches uint64
-	SnapshotsSent, SnapshotsInstalled               uint64
+	Elections, Entries, Commands, Rounds, Fetches uint64
+	SnapshotsSent, SnapshotsInstalled             uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds uint64
 	// Differences counts the consistency checks in which a leader found one.
@@ -290,7 +290,7 @@ type Stats struct {
 func (h *Host) Stats() Stats {
 	c := &h.counters
 	stats := Stats{
-		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Confirms: c.Confirms.Load(),
+		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Rounds: c.Rounds.Load(),
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.CheckedBytes.Load(), Differences: c.Differences.Load(),

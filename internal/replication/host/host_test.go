@@ -35,11 +35,11 @@ type site struct {
 // idle is a machine and an agent that do nothing.
 type idle struct{ shard.Machine }
 
-func (idle) State() []byte                         { return nil }
-func (idle) Follow(shard.Env, *shard.Request) bool { return false }
-func (idle) Serve(*shard.Request)                  {}
-func (idle) Met(uint32)                            {}
-func (idle) Tick()                                 {}
+func (idle) State() []byte                   { return nil }
+func (idle) Read(shard.Replica) shard.Reader { return shard.NoReader{} }
+func (idle) Serve(*shard.Request)            {}
+func (idle) Met(uint32)                      {}
+func (idle) Tick()                           {}
 
 func newSite(t *testing.T) *site {
 	members := []*api.Member{{Node: 1, Replica: 1, Run: 1}, {Node: 2, Replica: 2}, {Node: 3, Replica: 3}}
@@ -105,9 +105,9 @@ func (s *site) hears(from uint32, e *wire.Envelope) {
 func (s *site) shows(replica, want uint64) {
 	s.t.Helper()
 	before, got := len(s.sent), uint64(0)
-	s.hears(3, &wire.Envelope{Call: 9, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{To: replica}}})
+	s.hears(3, &wire.Envelope{Call: 9, Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{To: replica}}})
 	for _, e := range s.sent[before:] {
-		if answer := e.GetConfirm(); e.Call == 9 && answer.GetAck() && answer.From == replica {
+		if answer := e.GetReadIndex(); e.Call == 9 && answer.GetAck() && answer.From == replica {
 			got = answer.Current
 		}
 	}

@@ -103,7 +103,7 @@ func (k *keeper) start() {
 func (k *keeper) tickMonitor() {
 	const busyWork, keepingUp = 25, 2 * time.Millisecond
 	stats := k.host.Stats()
-	work := stats.Commands + stats.Confirms
+	work := stats.Commands + stats.Rounds
 	brisk := work-k.work >= busyWork && stats.LaneDelay < keepingUp
 	k.work = work
 	if stats.LaneDelay >= k.host.workers[0].admission.shedAfter {

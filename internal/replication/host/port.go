@@ -145,11 +145,12 @@ func (p *port) take(from uint32, e *wire.Envelope) {
 			return
 		}
 		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
+		answer.Urgent = req.Priority() == wire.Urgent
 		if reply.Error == nil {
-			answer.Tenure = req.Tenure
+			answer.Leadership = req.Leadership
 		}
 		p.Send(router.WayBack(from, e, answer), answer)
 	})
-	req.Attested, req.Memory = e.Attested, p.host.cfg.Memory
+	req.CallerChecks, req.Memory = e.CallerChecks, p.host.cfg.Memory
 	p.serve(e.ToShard, req)
 }

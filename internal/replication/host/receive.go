@@ -46,7 +46,7 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 			w.replicas.Serve(id, r)
 		}
 	}
-	if isLookup(req) {
+	if req.Priority() == wire.Urgent {
 		w.lane.Hurry(serve)
 	} else {
 		w.lane.Post(serve)
@@ -90,7 +90,7 @@ func (h *Host) Receive(from uint32, data []byte) error {
 
 // distribute posts envelopes to their lanes, at most two posts for each lane.
 func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
-	left := h.answerConfirms(from, envelopes)
+	left := h.answerRounds(from, envelopes)
 	for _, p := range h.ports {
 		urgent, plain := false, false
 		for _, e := range left {
@@ -111,14 +111,14 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 	}
 }
 
-// answerConfirms returns the envelopes that are left, with the answers among them if they are for this node.
-func (h *Host) answerConfirms(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
+// answerRounds returns the envelopes that are left, with the answers among them if they are for this node.
+func (h *Host) answerRounds(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
 	frame := bufpool.Pool.Get(answerBytes)
 	defer bufpool.Pool.Put(frame)
 	answers := (*frame)[:0]
 	left := envelopes[:0]
 	for _, e := range envelopes {
-		ask := e.GetConfirm()
+		ask := e.GetReadIndex()
 		if ask == nil || ask.Ack {
 			left = append(left, e)
 		} else if h.terms.Answer(ask) {
@@ -138,21 +138,7 @@ func (h *Host) answerConfirms(from uint32, envelopes []*wire.Envelope) []*wire.E
 
 // isUrgent reports whether an envelope is a step of a lookup.
 func isUrgent(e *wire.Envelope) bool {
-	switch body := e.Body.(type) {
-	case *wire.Envelope_Request:
-		return isLookup(body.Request)
-	case *wire.Envelope_Reply:
-		return body.Reply.GetRead() != nil || body.Reply.GetQuery() != nil || body.Reply.GetBucket() != nil
-	}
-	return e.GetConfirm() != nil
-}
-
-func isLookup(req *wire.Request) bool {
-	switch req.Op.(type) {
-	case *wire.Request_Query, *wire.Request_Get, *wire.Request_Read, *wire.Request_Bucket, *wire.Request_Relay:
-		return true
-	}
-	return false
+	return e.Urgent || e.GetRequest().Priority() == wire.Urgent || e.GetReadIndex() != nil
 }
 
 // workerOf hashes the id, since placement deals out consecutive ids in rounds.

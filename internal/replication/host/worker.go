@@ -60,12 +60,12 @@ func newWorker(h *Host) *worker {
 }
 
 func (w *worker) FlushUrgent() {
-	w.replicas.StartConfirms()
+	w.replicas.StartRounds()
 	w.flush()
 }
 
 func (w *worker) Flush() {
-	w.replicas.StartConfirms()
+	w.replicas.StartRounds()
 	w.replicas.Flush()
 	w.flush()
 }

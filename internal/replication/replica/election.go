@@ -125,15 +125,22 @@ func (r *replica) nameLastChange(refusal *wire.RaftMessage) {
 }
 
 func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
-	if refusal.Commit <= r.raft.BasicStatus().GetCommit() {
-		return
+	if r.leader == 0 && refusal.Commit > 0 && r.learnCommit(refusal.From, &wire.LogEnd{Term: refusal.LogTerm, Index: refusal.Commit}) {
+		r.leaderLost(stagger) // Raft now takes the sender for a leader.
 	}
+}
+
+// learnCommit tells Raft that an entry is committed, if this log has it and that is news. Raft takes that only from a leader.
+func (r *replica) learnCommit(from uint64, entry *wire.LogEnd) bool {
+	leader := r.leader
 	r.flush() // The log must hold all that Raft does.
-	if term, err := r.log.Term(refusal.Commit); err == nil && term == refusal.LogTerm && r.leader == 0 {
-		// Raft takes a commit index only from a leader, which is then forgotten.
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &refusal.From, Term: new(r.raft.BasicStatus().GetTerm()), Commit: &refusal.Commit})
-		r.leaderLost(stagger)
+	term, err := r.log.Term(entry.Index)
+	status := r.raft.BasicStatus()
+	if err != nil || term != entry.Term || entry.Index <= status.GetCommit() || r.leader != leader {
+		return false
 	}
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: new(status.GetTerm()), Commit: &entry.Index})
+	return true
 }
 
 func (r *replica) roleChanged(state *raft.SoftState) {

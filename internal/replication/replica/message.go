@@ -15,8 +15,8 @@ type outgoing struct {
 	body     wire.Envelope_Raft
 	message  wire.RaftMessage
 	entries  []*wire.RaftEntry
-	round    wire.Envelope_Confirm
-	confirm  wire.Confirm
+	round    wire.Envelope_ReadIndex
+	confirm  wire.ReadIndex
 }
 
 func (r *replica) sendRaft(m *raftpb.Message) {
@@ -52,8 +52,8 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 
 func (r *replica) sendRound(to *api.Member, term, round uint64) {
 	out := &r.set.scratch
-	out.confirm = wire.Confirm{From: r.id, To: to.Replica, Term: term, Round: round}
-	out.round.Confirm, out.envelope.Body = &out.confirm, &out.round
+	out.confirm = wire.ReadIndex{From: r.id, To: to.Replica, Term: term, Round: round}
+	out.round.ReadIndex, out.envelope.Body = &out.confirm, &out.round
 	r.send(to.Node, &out.envelope)
 }
 

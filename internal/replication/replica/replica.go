@@ -40,6 +40,7 @@ type replica struct {
 	rejoining
 	election
 	requests
+	following
 	incoming *incoming
 	hashing  *hashing
 	mendAt   time.Duration
@@ -66,6 +67,8 @@ func (r *replica) load() {
 	}
 	r.machine = r.set.Open(r.shard, r.meta.Kind, r.space, r.applied.State)
 	r.applied.State = nil
+	machine := r.machine
+	r.reader = machine.Read(env{r, func() bool { return !r.closed && r.machine == machine }})
 	r.save()
 }
 
@@ -130,9 +133,9 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) {
 			r.receiveRaft(from, body.Raft)
 		}
-	case *wire.Envelope_Confirm:
-		if body.Confirm.To == r.id {
-			r.confirmed(from, body.Confirm)
+	case *wire.Envelope_ReadIndex:
+		if body.ReadIndex.To == r.id {
+			r.confirmed(from, body.ReadIndex)
 		}
 	case *wire.Envelope_SnapshotChunk:
 		if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
@@ -164,6 +167,7 @@ func (r *replica) tick() {
 	r.tickHashing(now)
 	r.tickMend(now)
 	r.tickRejoin(now)
+	r.releaseCaughtUp()
 	if r.term != nil {
 		r.term.tick(now)
 	} else {

@@ -25,7 +25,7 @@ const (
 // requests are those that a replica has taken. Answered ones are swept out at each tick.
 type requests struct {
 	served   []*shard.Request // given to the Leader
-	followed []*shard.Request // given to the Machine's Follow, or being warmed
+	followed []*shard.Request // given to the Reader, or being warmed
 	parked   []parked         // waiting for an election
 	places   map[uint64]int   // how many of them each account has
 }
@@ -60,18 +60,12 @@ func (r *replica) serve(req *shard.Request) {
 		return
 	}
 	switch {
-	case r.term != nil && r.term.leader != nil && req.GetCheckReplicas() != nil:
-		r.served = append(r.served, req)
-		r.term.checks.requests = append(r.term.checks.requests, req)
 	case r.term != nil && r.term.leader != nil:
-		if req.Attested {
-			req.Tenure = r.term.tenure()
-		}
 		r.served = append(r.served, req)
-		r.term.leader.Serve(req)
+		r.term.serve(req)
 	case !r.normal():
 		req.Fail(notLeader(r.shard, 0))
-	case r.machine.Follow(env{r, func() bool { return !r.closed }}, req):
+	case r.reader.Read(req):
 		r.followed = append(r.followed, req)
 	case r.leader != 0 && r.leader != r.id:
 		req.Fail(notLeader(r.shard, r.nodeOf(r.leader)))
@@ -79,6 +73,18 @@ func (r *replica) serve(req *shard.Request) {
 		r.parked = append(r.parked, parked{req, min(req.Deadline, r.set.Lane.Now()+maxPark)})
 	}
 	r.expireSoon(req, r.set.Lane.Now())
+}
+
+// serve passes on all but the requests that concern Raft itself.
+func (t *term) serve(req *shard.Request) {
+	switch req.Op.(type) {
+	case *wire.Request_CheckReplicas:
+		t.checks.requests = append(t.checks.requests, req)
+	case *wire.Request_AskIndex:
+		t.tellIndex(req)
+	default:
+		t.leader.Serve(req)
+	}
 }
 
 func (r *replica) releaseParked() {

@@ -12,9 +12,9 @@ import (
 )
 
 // holder is a machine that takes every request and answers none.
-type holder struct{ shard.Machine }
+type holder struct{}
 
-func (holder) Follow(shard.Env, *shard.Request) bool { return true }
+func (holder) Read(*shard.Request) bool { return true }
 
 type stoppedClock struct{ sched.Clock }
 
@@ -23,7 +23,7 @@ func (stoppedClock) Now() time.Duration { return 0 }
 func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), machine: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), following: following{reader: holder{}}}
 	ask := func() (refusal *api.Error) {
 		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
 		return refusal
@@ -47,7 +47,7 @@ func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), machine: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Lane: l}), following: following{reader: holder{}}}
 	hungUp := false
 	fill := func(account uint64) (taken int) {
 		for ; ; taken++ {

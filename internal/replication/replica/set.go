@@ -12,7 +12,8 @@
 //	election.go    when to campaign and to send heartbeats; idle shards are silent
 //	rejoin.go      carrying out the restart rule
 //	term.go        leading: proposals, and how the followers are doing
-//	confirm.go     making sure that a leader still leads, for reads
+//	barrier.go     making sure that a leader still leads, for reads
+//	follow.go      reads on a follower
 //	serve.go       requests, their deadlines, and who answers them
 //	warm.go        keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind
@@ -81,7 +82,7 @@ type Site struct {
 
 // Counters count what a node's replicas have done.
 type Counters struct {
-	Elections, Entries, Commands, Confirms, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
+	Elections, Entries, Commands, Rounds, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds atomic.Uint64
 	// Differences counts the consistency checks in which a leader found one.
@@ -97,16 +98,16 @@ type Set struct {
 	byShard  map[uint32]*replica
 	replicas []*replica // by shard
 
-	dirty      []*replica
-	confirming []*term
-	afterSync  []func()
-	transfers  int // snapshots being sent
-	warmer     warmer
-	checkTurn  checkTurn
-	stopping   bool
-	scratch    outgoing
-	lent       lent
-	summaries  summaries
+	dirty         []*replica
+	wantingRounds []*term
+	afterSync     []func()
+	transfers     int // snapshots being sent
+	warmer        warmer
+	checkTurn     checkTurn
+	stopping      bool
+	scratch       outgoing
+	lent          lent
+	summaries     summaries
 }
 
 // NewSet makes an empty set.
@@ -257,15 +258,15 @@ func (s *Set) Reports() (reports []*wire.Report, replicas int) {
 // AfterSync calls f once all that this lane has written to the log is durable.
 func (s *Set) AfterSync(f func()) { s.afterSync = append(s.afterSync, f) }
 
-// StartConfirms starts one round for each shard that has new reads.
-func (s *Set) StartConfirms() {
-	for i := 0; i < len(s.confirming); i++ { // A round of one voter ends at once, and may add to it.
-		if t := s.confirming[i]; t.current() {
-			t.startConfirm()
+// StartRounds starts one round for each shard that has new reads.
+func (s *Set) StartRounds() {
+	for i := 0; i < len(s.wantingRounds); i++ { // A round of one voter ends at once, and may add to it.
+		if t := s.wantingRounds[i]; t.current() {
+			t.startRound()
 		}
 	}
-	clear(s.confirming)
-	s.confirming = s.confirming[:0]
+	clear(s.wantingRounds)
+	s.wantingRounds = s.wantingRounds[:0]
 }
 
 // Flush ends a turn: it carries out what the turn's events made Raft decide.
@@ -276,7 +277,7 @@ func (s *Set) Flush() {
 		if !r.closed {
 			r.flush()
 		}
-		s.StartConfirms()
+		s.StartRounds()
 		s.Lane.Yield()
 	}
 	clear(s.dirty)

@@ -260,6 +260,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	r.log.SetMeta(wire.Encode(r.meta))
 	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())
 	r.unsaved = false
+	r.dismissAll() // Their reader goes with the old state.
 	r.load()
 	r.set.Counters.SnapshotsInstalled.Add(1)
 	failpoint.Hit("snapshot-installed")

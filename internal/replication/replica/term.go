@@ -46,7 +46,7 @@ type term struct {
 	synced   uint64
 	heldAcks []*wire.RaftMessage
 
-	confirms  confirms
+	rounds    rounds
 	checks    checks
 	followers map[uint64]*follower
 	transfers []*transfer
@@ -171,7 +171,7 @@ func (t *term) advanced() {
 		t.leader = t.r.machine.Lead(t)
 		t.r.releaseParked()
 	}
-	t.releaseConfirmed()
+	t.releaseBarriers()
 }
 
 func (t *term) follower(id uint64) *follower {
@@ -249,7 +249,7 @@ func (t *term) tick(now time.Duration) {
 	t.tickTransfers(now) // The term's first commit may itself wait for one.
 	t.tickTails(now)
 	if t.leader != nil && t.current() {
-		t.tickConfirm(now)
+		t.tickRounds(now)
 		t.tickChecks(now)
 		t.move(now)
 		t.leader.Tick()

@@ -37,10 +37,9 @@ type feed struct {
 	lease
 }
 
-// Follow lets a follower serve a token holder. It holds only committed changes,
+// fetchForToken lets a follower serve a token holder. It holds only committed changes,
 // so what it has is right, if perhaps not all.
-func (m *machine) Follow(_ shard.Env, req *shard.Request) bool {
-	fetch := req.GetFetch()
+func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 	b := m.build(fetch.GetBuild())
 	if b == nil || fetch.Needed == 0 || fetch.Needed > m.state.Lsn {
 		return false
@@ -53,16 +52,11 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 	if b := l.build(fetch.Build); b != nil {
 		l.hear(b, req.From.Shard, fetch)
 	}
-	confirmed := func() { l.answerFetch(req, fetch, true) }
-	switch {
-	case fetch.Needed != 0 && fetch.Needed <= l.state.Lsn:
-		// One that needs more is confirmed, which proves that no write has had that LSN.
+	if fetch.Needed != 0 && fetch.Needed <= l.state.Lsn {
 		l.answerFetch(req, fetch, false)
-	case fetch.Routine:
-		l.term.ConfirmSoon(confirmed)
-	default:
-		l.term.Confirm(confirmed)
+		return
 	}
+	l.term.Barrier(req, func() { l.answerFetch(req, fetch, true) })
 }
 
 // hear takes in what a fetch tells of its index shard. None of it needs a confirmation.

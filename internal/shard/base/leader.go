@@ -1,25 +1,18 @@
 package base
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A reply of many records ends with the one that passes this size.
-const maxReplyBytes = 1 << 20
-
 type leader struct {
-	*machine
+	reader
 	term      shard.Term
 	electedAt time.Duration
-
-	records *cache.Cache // by key, as they are stored
 
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
@@ -45,7 +38,7 @@ type leader struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		machine: m, term: term, electedAt: term.Now(), records: cache.New(m.options.CacheBytes),
+		reader: reader{m, term, cache.New(m.options.CacheBytes)}, term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
 		widths: map[uint32]map[string]uint32{}, scanners: map[uint32]*scanner{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(),
@@ -61,26 +54,18 @@ func (l *leader) Serve(req *shard.Request) {
 		l.early = append(l.early, req)
 		return
 	case l.table.Dropping:
-		req.Fail(api.Errorf(api.Error_SHARD_GONE, "table %q has been dropped", l.table.Name))
+		req.Fail(l.dropped())
 		return
 	}
 	switch op := req.Op.(type) {
 	case *wire.Request_Write:
 		l.write(req, op.Write)
-	case *wire.Request_Get:
-		l.get(req, op.Get)
-	case *wire.Request_Read:
-		if req.Tenure != nil {
-			l.readMany(req, op.Read)
-		} else {
-			l.term.Confirm(func() { l.readMany(req, op.Read) })
-		}
-	case *wire.Request_Scan:
-		l.term.Confirm(func() { l.page(req, op.Scan) })
+	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
+		l.serve(req)
 	case *wire.Request_Fetch:
 		l.fetch(req, op.Fetch)
 	case *wire.Request_Expect:
-		l.term.Confirm(func() { l.expect(req, op.Expect) })
+		l.term.Barrier(req, func() { l.expect(req, op.Expect) })
 	case *wire.Request_Repair:
 		l.repair(req, op.Repair)
 	case *wire.Request_Sample:
@@ -129,76 +114,4 @@ func (l *leader) followCatalog() {
 			l.Serve(req)
 		}
 	})
-}
-
-// owns refuses a key that a client has routed wrongly.
-func (l *leader) owns(key []byte, err error) *api.Error {
-	if err != nil {
-		return shard.AsError(err)
-	}
-	if schema.RecordShard(l.table, key) != l.id {
-		return api.Errorf(api.Error_INVALID, "the key does not belong to shard %d", l.id)
-	}
-	return nil
-}
-
-func (l *leader) get(req *shard.Request, get *api.GetRequest) {
-	key, err := schema.ExactKey(l.table, get.Key)
-	if err := l.owns(key, err); err != nil {
-		req.Fail(err)
-		return
-	}
-	l.term.Confirm(func() {
-		if stored := l.read(key); stored.Version == 0 {
-			req.Fail(l.notFound())
-		} else {
-			req.Reply(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: stored.Record, Version: stored.Version}}})
-		}
-	})
-}
-
-func (l *leader) notFound() *api.Error {
-	return api.Errorf(api.Error_NOT_FOUND, "table %q has no record with this key", l.table.Name)
-}
-
-// readMany may answer only the first keys. The caller then asks for the rest.
-func (l *leader) readMany(req *shard.Request, read *wire.Read) {
-	// A follower answers lookups on this shard's word alone, and may never hear that its index was dropped.
-	if read.Build != 0 && l.build(read.Build) == nil {
-		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
-		return
-	}
-	reply, size, largest := &wire.ReadReply{Lsn: l.state.Lsn}, 0, 0
-	room := int(read.RecordBytes) * len(read.Keys)
-	for _, key := range read.Keys {
-		stored := l.read(key)
-		reply.Records, reply.Versions = append(reply.Records, stored.Record), append(reply.Versions, stored.Version)
-		size, largest = size+len(stored.Record), max(largest, len(stored.Record))
-		if room > 0 && size > room {
-			reply = &wire.ReadReply{Lsn: l.state.Lsn, RecordBytes: uint32(largest)}
-			break
-		}
-		if size > maxReplyBytes {
-			break
-		}
-	}
-	req.Reply(&wire.Reply{Result: &wire.Reply_Read{Read: reply}})
-}
-
-func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {
-	var from, last []byte
-	if len(scan.Cursor) > 0 {
-		from = append(bytes.Clone(scan.Cursor), 0)
-	}
-	reply, size, limit := &api.ScanReply{}, 0, schema.PageLimit(scan.Limit)
-	l.scanRecords(from, func(key []byte, stored *wire.Stored) bool {
-		if len(reply.Records) == limit || size > maxReplyBytes {
-			reply.Cursor = last
-			return false
-		}
-		reply.Records, reply.Versions = append(reply.Records, bytes.Clone(stored.Record)), append(reply.Versions, stored.Version)
-		last, size = append(last[:0], key...), size+len(stored.Record)
-		return true
-	})
-	req.Reply(&wire.Reply{Result: &wire.Reply_Scan{Scan: reply}})
 }

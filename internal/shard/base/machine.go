@@ -13,7 +13,8 @@
 //	machine.go, changelog.go, results.go   the replicated state
 //	checksum.go  the form in which replicas compare it
 //	tombstones.go, spans.go   what keeps a late try from taking effect twice
-//	leader.go    reads, and upkeep
+//	reader.go    reads, on any replica
+//	leader.go    requests, and upkeep
 //	records.go   the records that the leader last used, in memory
 //	write.go     a write, from latch to commit
 //	effects.go   what a write does to each index

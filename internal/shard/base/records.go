@@ -14,22 +14,28 @@ import (
 // is applied, and the cache goes with the term: so it never differs from the space.
 
 // read returns a record, whose version is 0 if it is absent.
-func (l *leader) read(key []byte) *wire.Stored {
+func (r reader) read(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
-	if l.beyondAll(key) {
-		return stored
+	if !r.beyondAll(key) {
+		wire.MustReread(stored, r.load(key))
 	}
-	value, cached := l.records.Get(key)
-	if !cached {
-		value = l.space.Get(l.recordKey(key))
-		l.records.Set(key, value)
-	}
-	wire.MustReread(stored, value)
 	return stored
 }
 
+func (r reader) load(key []byte) []byte {
+	if r.records == nil {
+		return r.space.Get(r.recordKey(key))
+	}
+	value, cached := r.records.Get(key)
+	if !cached {
+		value = r.space.Get(r.recordKey(key))
+		r.records.Set(key, value)
+	}
+	return value
+}
+
 // beyondAll saves a read: keys often rise with time, and the engine is as slow to miss as to find.
-func (l *leader) beyondAll(key []byte) bool { return bytes.Compare(key, l.state.LastKey) > 0 }
+func (m *machine) beyondAll(key []byte) bool { return bytes.Compare(key, m.state.LastKey) > 0 }
 
 // Foresee knows of the records that are not in memory. A request that is wrong names none.
 func (l *leader) Foresee(req *shard.Request) func(kv.Reader) {

@@ -104,7 +104,7 @@ func (l *leader) begin(w *write) bool {
 	w.claims, w.leaves, w.intended, w.covers = nil, nil, nil, nil
 	refusal := l.evaluate(w)
 	if refusal != nil && !w.mustLog() {
-		l.term.Confirm(func() { w.req.Fail(refusal) })
+		l.term.Barrier(w.req, func() { w.req.Fail(refusal) })
 		return false
 	}
 	wait, overloaded := l.pressure(w.commit)

@@ -170,7 +170,7 @@ func (l *leader) await(r *shard.Request, ready func() bool, then func()) {
 
 // confirm calls then once the applied catalog is known to be current.
 func (l *leader) confirm(r *shard.Request, then func()) {
-	l.await(r, func() bool { return l.machine.view.Version > 0 }, func() { l.term.Confirm(then) })
+	l.await(r, func() bool { return l.machine.view.Version > 0 }, func() { l.term.Barrier(r, then) })
 }
 
 func answer(r *shard.Request, reply *wire.CatalogReply) {

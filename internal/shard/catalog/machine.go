@@ -107,7 +107,8 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 
 func (m *machine) Begin(uint64) {}
 
-func (m *machine) Follow(shard.Env, *shard.Request) bool { return false }
+// Read serves nothing: every node has a copy of the catalog, and asks the leader when that will not do.
+func (m *machine) Read(shard.Replica) shard.Reader { return shard.NoReader{} }
 
 func (m *machine) State() []byte {
 	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded, Format: m.view.Format})

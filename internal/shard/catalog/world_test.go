@@ -204,8 +204,8 @@ func (t *term) Number() uint64              { return t.number }
 func (t *term) View() *topology.View        { return t.nodes[0].view }
 func (t *term) Background(job func(func())) { job(func() {}) }
 
-func (*term) FullDisk() *wire.FullDisk  { return nil }
-func (t *term) ConfirmSoon(done func()) { t.Confirm(done) }
+func (*term) FullDisk() *wire.FullDisk                { return nil }
+func (t *term) Barrier(_ *shard.Request, done func()) { t.Confirm(done) }
 
 func (t *term) Confirm(done func()) {
 	t.after(2*time.Millisecond, func() {

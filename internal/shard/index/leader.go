@@ -39,9 +39,17 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 	return l
 }
 
-// Follow lets any replica answer a lookup that finds its record: the base shard
+type reader struct {
+	*machine
+	env shard.Replica
+}
+
+func (m *machine) Read(env shard.Replica) shard.Reader { return reader{m, env} }
+
+// Read lets any replica answer a lookup that finds its record: the base shard
 // vouches for a hit, wherever the hint came from. Any replica may also be a relay.
-func (m *machine) Follow(env shard.Env, req *shard.Request) bool {
+func (r reader) Read(req *shard.Request) bool {
+	m, env := r.machine, r.env
 	q := req.GetQuery()
 	if q == nil || m.index == nil || m.refusal(env.View()) != nil {
 		return false

@@ -15,7 +15,7 @@ import (
 // already, from an earlier leader of the source, and would never hear of the mark.
 func (l *leader) mark(req *shard.Request, source int, intent *wire.Intent) {
 	l.indexer.marks.place(source, intent)
-	l.term.Confirm(func() {
+	l.term.Barrier(req, func() {
 		failpoint.Hit("intent-placed")
 		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedInTerm{MarkedInTerm: l.term.Number()}})
 	})

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A new leader holds queries for at most this long, until its sources have
@@ -89,10 +88,10 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 	case l.term.Now()-l.indexer.startedAt < firstAnswersWait && l.indexer.lag() == unknownLag:
 		l.term.After(time.Millisecond, func() { l.query(req, q) })
 	case bucket:
-		reply := l.onceConfirmed(req)
+		l.overlapBarrier(req)
 		l.whenReached(req, p, func() {
 			l.readPage(req, p, func(part page) {
-				reply(part.asBucket())
+				req.Reply(part.asBucket())
 				l.recycle(part)
 			})
 		})
@@ -108,36 +107,22 @@ func (l *leader) query(req *shard.Request, q *api.QueryRequest) {
 
 // answer makes a whole page, at its value's first bucket.
 func (l *leader) answer(req *shard.Request, q *api.QueryRequest, p plan) {
-	reply := l.onceConfirmed(req)
+	l.overlapBarrier(req)
 	l.whenReached(req, p, func() {
 		l.gather(req, q, p, func(whole page) {
-			reply(whole.asAnswer(p.Plan, l.heat.relaysOf(p.Value)))
+			req.Reply(whole.asAnswer(p.Plan, l.heat.relaysOf(p.Value)))
 			l.recycle(whole)
 		})
 	})
 }
 
-// onceConfirmed starts a confirmation, and returns a way to reply that waits for it.
-//
-// So a page is read, and its rows are checked, while the round is under way.
+// overlapBarrier lets a page be read, and its rows be checked, while the ReadIndex round is under way.
 // That is sound because a mark or a spread counts for its writer only once this
 // leader has confirmed or applied it. If the round succeeds, no later leader had done so
 // when the query came, so the state that was read lacked none.
-func (l *leader) onceConfirmed(req *shard.Request) func(*wire.Reply) {
-	var held *wire.Reply
-	confirmed := false
+func (l *leader) overlapBarrier(req *shard.Request) {
 	l.unconfirmed++
-	l.term.Confirm(func() {
-		l.unconfirmed--
-		if confirmed = true; held != nil {
-			req.Reply(held)
-		}
-	})
-	return func(reply *wire.Reply) {
-		if held = reply; confirmed {
-			req.Reply(reply)
-		}
-	}
+	req.Overlap(l.term, func() { l.unconfirmed-- })
 }
 
 // whenReached calls done once the entries reflect the tokens.

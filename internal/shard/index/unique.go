@@ -87,7 +87,7 @@ func (l *leader) vacant(claim *wire.Intent) bool {
 // those has the value, there was an instant during the call when nobody did.
 func (l *leader) lookUp(req *shard.Request, plan *schema.Plan) {
 	l.findOwner(l.term, req, plan, l.holders(plan.Value), func() {
-		l.term.Confirm(func() {
+		l.term.Barrier(req, func() {
 			if err := l.refusal(l.term.View()); err != nil {
 				req.Fail(err)
 				return

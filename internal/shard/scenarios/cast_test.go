@@ -335,7 +335,7 @@ func commits(sh *shardtest.Shard) steps {
 }
 
 func confirmations(sh *shardtest.Shard) steps {
-	return func(s *shardtest.Step) bool { return s.Kind == shardtest.Confirm && s.From == sh.ID }
+	return func(s *shardtest.Step) bool { return s.Kind == shardtest.Barrier && s.From == sh.ID }
 }
 
 // of narrows some steps to those that involve a shard.

@@ -39,7 +39,7 @@ func TestOnlyAConfirmedLeaderRefutesAToken(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
 	s.Hold(func(step *shardtest.Step) bool {
-		return step.Kind == shardtest.Confirm && step.From == s.home("ann").ID
+		return step.Kind == shardtest.Barrier && step.From == s.home("ann").ID
 	})
 	orders.list(s.forged("ann")).gets(api.Error_NOT_CURRENT)
 }

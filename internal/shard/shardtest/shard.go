@@ -177,9 +177,16 @@ func (sh *Shard) serve(body *wire.Request, from shard.Address, timeout time.Dura
 	if sh.follower == nil {
 		sh.follower = sh.restore()
 	}
-	if !sh.follower.Follow(&env{Shard: sh}, req) {
+	if !sh.follower.Read(following{&env{Shard: sh}}).Read(req) {
 		req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
 	}
+}
+
+// following is the world of a follower whose shard has no leader.
+type following struct{ *env }
+
+func (following) Barrier(req *shard.Request, _ func()) {
+	req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
 }
 
 // env is the world as one replica sees it.
@@ -277,9 +284,9 @@ func (t *term) Propose(command []byte, done func(any)) {
 	}})
 }
 
-func (t *term) Confirm(done func()) { t.queueIfLeading(&Step{Kind: Confirm, take: done}) }
-
-func (t *term) ConfirmSoon(done func()) { t.Confirm(done) }
+func (t *term) Barrier(_ *shard.Request, done func()) {
+	t.queueIfLeading(&Step{Kind: Barrier, take: done})
+}
 
 func (t *term) FullDisk() *wire.FullDisk { return t.Disk }
 

@@ -30,8 +30,8 @@ const (
 	Answer
 	// Commit logs and applies a proposal. It holds up its leader's later ones.
 	Commit
-	// Confirm completes a ReadIndex.
-	Confirm
+	// Barrier completes a ReadIndex round.
+	Barrier
 )
 
 // Step is one thing that is about to happen.
@@ -44,7 +44,7 @@ type Step struct {
 	Reply   *wire.Reply
 	Command []byte
 
-	leader *term // for Commit and Confirm
+	leader *term // for Commit and Barrier
 	take   func()
 }
 

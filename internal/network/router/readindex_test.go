@@ -29,11 +29,11 @@ func (c *caller) read() {
 }
 
 func (c *caller) answeredBy(node uint32, followers ...uint64) {
-	c.Receive(node, &wire.Envelope{Call: c.id, Tenure: &wire.Tenure{Term: term, Followers: followers}, Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}})
+	c.Receive(node, &wire.Envelope{Call: c.id, Leadership: &wire.Leadership{Term: term, Followers: followers}, Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}})
 }
 
-func (c *caller) attestedBy(replica, current uint64) {
-	c.Receive(2, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: replica, Ack: true, Current: current}}})
+func (c *caller) followerSays(replica, current uint64) {
+	c.Receive(2, &wire.Envelope{Call: c.id, Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{From: replica, Ack: true, Current: current}}})
 }
 
 func (c *caller) hasReplies(want int) {
@@ -43,35 +43,35 @@ func (c *caller) hasReplies(want int) {
 	}
 }
 
-func TestATenureStandsOnceAMajorityKnowsNoLaterTerm(t *testing.T) {
+func TestALeadershipStandsOnceAMajorityKnowsNoLaterTerm(t *testing.T) {
 	c := newReader(t)
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
-	c.attestedBy(2, term+1)
+	c.followerSays(2, term+1)
 	c.hasReplies(0)
-	c.attestedBy(3, term)
+	c.followerSays(3, term)
 	c.hasReplies(1)
-	c.attestedBy(3, term)
+	c.followerSays(3, term)
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(1)
 }
 
 func TestFollowersMayAnswerBeforeTheLeaderAndFromAnEarlierTerm(t *testing.T) {
 	c := newReader(t)
-	c.attestedBy(2, term-1)
+	c.followerSays(2, term-1)
 	c.hasReplies(0)
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(1)
 }
 
-func TestOnlyTheTenuresOwnVotersCountAndEachOnce(t *testing.T) {
+func TestOnlyTheLeadershipsOwnVotersCountAndEachOnce(t *testing.T) {
 	c := newReader(t)
 	c.answeredBy(1, 2, 4, 5) // In the middle of a move that the caller has not heard of.
-	c.attestedBy(2, term)
-	c.attestedBy(2, term)
-	c.attestedBy(3, term)
+	c.followerSays(2, term)
+	c.followerSays(2, term)
+	c.followerSays(3, term)
 	c.hasReplies(0)
-	c.attestedBy(4, term)
+	c.followerSays(4, term)
 	c.hasReplies(1)
 }
 
@@ -85,19 +85,19 @@ func TestAnAnswerToAnEarlierCallDoesNotCount(t *testing.T) {
 	c := newReader(t)
 	earlier := c.id
 	c.read()
-	c.Receive(2, &wire.Envelope{Call: earlier, Body: &wire.Envelope_Confirm{Confirm: &wire.Confirm{From: 2, Ack: true, Current: term}}})
+	c.Receive(2, &wire.Envelope{Call: earlier, Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{From: 2, Ack: true, Current: term}}})
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
 }
 
-func TestALeaderWhoseTenureIsNotBorneOutMustConfirmItself(t *testing.T) {
+func TestALeaderWhoseLeadershipIsNotBorneOutMustConfirmItself(t *testing.T) {
 	c := newReader(t)
 	first := c.last
 	c.answeredBy(1, 2, 3)
-	c.tickAt(attestWithin)
+	c.tickAt(checkWithin)
 	c.hasAsked(1)
-	if !first.Attested || c.last.Attested {
-		t.Fatal("only the first try may offer to attest, and its envelope must not change")
+	if !first.CallerChecks || c.last.CallerChecks {
+		t.Fatal("only the first try may offer to check, and its envelope must not change")
 	}
 	c.answeredBy(1, 2, 3)
 	c.hasReplies(0)
@@ -105,9 +105,9 @@ func TestALeaderWhoseTenureIsNotBorneOutMustConfirmItself(t *testing.T) {
 	c.hasReplies(1)
 }
 
-func TestALateTenureIsNotTakenOnceTheCallHasMovedOn(t *testing.T) {
+func TestALateLeadershipIsNotTakenOnceTheCallHasMovedOn(t *testing.T) {
 	c := newReader(t)
-	c.attestedBy(2, term)
+	c.followerSays(2, term)
 	c.refusedBy(1, 3)
 	c.hasAsked(3)
 	c.answeredBy(1, 2, 3)
@@ -119,7 +119,7 @@ func TestFollowersAreNotAskedUnlessAllAreLiveNeighbours(t *testing.T) {
 		c := newReader(t)
 		c.peers[3] = peer
 		c.read()
-		if c.hasAsked(1); c.last.Attested {
+		if c.hasAsked(1); c.last.CallerChecks {
 			t.Error("the leader was told not to confirm itself")
 		}
 	}

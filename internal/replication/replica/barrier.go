@@ -4,86 +4,92 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// This is Raft's ReadIndex: note the commit index, hear from a majority that no
-// later term has begun, and wait until that index is applied. It is done beside
-// the library, whose version passes through a Ready on all three nodes. All the
-// reads of one turn share a round, and all shards' rounds share a frame.
+// A barrier is Raft's ReadIndex. On a leader: note the commit index, hear from a majority that no
+// later term has begun, and wait until that index is applied. It is done beside the library, whose
+// version passes through a Ready on all three nodes. All the reads of one turn share a round, and all
+// shards' rounds share a frame. A follower asks its leader to do that, and waits for the same index.
 
 // A round is repeated after this long, in case it was lost.
-const confirmRetry = 100 * time.Millisecond
+const roundRetry = 100 * time.Millisecond
 
-type confirms struct {
+type rounds struct {
 	// In order of round and of index. Open requests bound it.
-	waiting []confirm
+	waiting []barrierRound
 	round   uint64 // the last one started
 	sentAt  time.Duration
 	wanted  bool
 }
 
-type confirm struct {
+type barrierRound struct {
 	round, index uint64
 	done         func()
 }
 
-func (t *term) Confirm(done func()) {
-	t.ConfirmSoon(done)
-	t.wantRound()
-}
-
-func (t *term) ConfirmSoon(done func()) {
-	c := &t.confirms
-	c.waiting = append(c.waiting, confirm{round: c.round + 1, done: done})
-}
-
-func (t *term) wantRound() {
-	if !t.confirms.wanted {
-		t.confirms.wanted = true
-		t.r.set.confirming = append(t.r.set.confirming, t)
+func (t *term) Barrier(req *shard.Request, done func()) {
+	if req.CallerChecks {
+		req.Leadership = t.leadership()
+	}
+	if req.Leadership != nil {
+		done()
+		return
+	}
+	c := &t.rounds
+	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done})
+	if req.Priority() != wire.Routine {
+		t.wantRound()
 	}
 }
 
-func (t *term) startConfirm() {
-	c, r := &t.confirms, t.r
+func (t *term) wantRound() {
+	if !t.rounds.wanted {
+		t.rounds.wanted = true
+		t.r.set.wantingRounds = append(t.r.set.wantingRounds, t)
+	}
+}
+
+func (t *term) startRound() {
+	c, r := &t.rounds, t.r
 	c.wanted, c.sentAt = false, r.set.Lane.Now()
 	c.round++
 	commit := r.raft.BasicStatus().GetCommit()
 	for i := len(c.waiting) - 1; i >= 0 && c.waiting[i].round == c.round; i-- {
 		c.waiting[i].index = commit
 	}
-	r.set.Counters.Confirms.Add(1)
+	r.set.Counters.Rounds.Add(1)
 	for _, v := range r.voters() {
 		if v.Replica != r.id {
 			r.sendRound(v, t.number, c.round)
 		}
 	}
 	t.follower(r.id).confirmed = c.round
-	t.releaseConfirmed()
+	t.releaseBarriers()
 }
 
-// tickConfirm starts a round if somebody still has none, or the last one seems lost.
-func (t *term) tickConfirm(now time.Duration) {
-	c := &t.confirms
-	if n := len(c.waiting); n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= confirmRetry) {
+// tickRounds starts a round if somebody still has none, or the last one seems lost.
+func (t *term) tickRounds(now time.Duration) {
+	c := &t.rounds
+	if n := len(c.waiting); n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= roundRetry) {
 		t.wantRound()
 	}
 }
 
-// tenure returns what a caller needs to confirm this leader, or nil while something
+// leadership returns what a caller needs to check this leader, or nil while something
 // committed is not yet applied: that read must wait for a round of its own.
-func (t *term) tenure() *wire.Tenure {
+func (t *term) leadership() *wire.Leadership {
 	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
 		return nil
 	}
-	tenure := &wire.Tenure{Term: t.number, VectorHash: t.r.rejoin.Hash(), Followers: make([]uint64, 0, len(t.r.voters()))}
+	leadership := &wire.Leadership{Term: t.number, VectorHash: t.r.rejoin.Hash(), Followers: make([]uint64, 0, len(t.r.voters()))}
 	for _, v := range t.r.voters() {
 		if v.Replica != t.r.id {
-			tenure.Followers = append(tenure.Followers, v.Replica)
+			leadership.Followers = append(leadership.Followers, v.Replica)
 		}
 	}
-	return tenure
+	return leadership
 }
 
 // Terms shows the terms of a node's replicas to any goroutine, so that a
@@ -98,7 +104,7 @@ type Terms struct {
 type shownTerm struct{ term, vectorHash uint64 }
 
 // Answer turns a round's question into a follower's answer, and reports whether it has one.
-func (ts *Terms) Answer(m *wire.Confirm) bool {
+func (ts *Terms) Answer(m *wire.ReadIndex) bool {
 	ts.mu.RLock()
 	shown, ok := ts.byReplica[m.To]
 	ts.mu.RUnlock()
@@ -122,7 +128,7 @@ func (r *replica) showTerm() {
 	ts.byReplica[r.id] = shownTerm{term, r.rejoin.Hash()}
 }
 
-func (r *replica) confirmed(from uint32, m *wire.Confirm) {
+func (r *replica) confirmed(from uint32, m *wire.ReadIndex) {
 	switch t := r.term; {
 	case t == nil || m.Term != t.number:
 	case !r.heeds(from, m.VectorHash, m.From, m.To):
@@ -131,18 +137,18 @@ func (r *replica) confirmed(from uint32, m *wire.Confirm) {
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
-		t.releaseConfirmed()
+		t.releaseBarriers()
 	}
 }
 
-func (t *term) releaseConfirmed() {
-	c := &t.confirms
+func (t *term) releaseBarriers() {
+	c := &t.rounds
 	for len(c.waiting) > 0 {
 		first := c.waiting[0]
 		if first.index > t.r.applied.Index || !t.majority(func(id uint64) bool { return t.follower(id).confirmed >= first.round }) {
 			return
 		}
-		c.waiting[0], c.waiting = confirm{}, c.waiting[1:]
+		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
 		first.done()
 	}
 }

@@ -15,16 +15,16 @@ import (
 // began, has known no later term. That is ReadIndex's own condition: no other
 // leader can have committed anything by then.
 
-// attestation is a call's progress with that.
-type attestation struct {
-	answers []*wire.Confirm
-	tenure  *wire.Tenure
-	reply   *wire.Reply
+// check is a call's progress with that.
+type check struct {
+	answers    []*wire.ReadIndex
+	leadership *wire.Leadership
+	reply      *wire.Reply
 }
 
-// attest asks a shard's followers for their terms, if they are neighbours. In a
+// askFollowers asks a shard's followers for their terms, if they are neighbours. In a
 // large cluster they seldom are, and a link to each would cost more than it saves.
-func (r *Router) attest(c *call, leader uint32) {
+func (r *Router) askFollowers(c *call, leader uint32) {
 	shard := c.envelope.ToShard
 	members, alive := r.node.View().Shard(shard).GetMembers(), 0
 	for _, m := range members {
@@ -35,53 +35,53 @@ func (r *Router) attest(c *call, leader uint32) {
 	if alive < len(members) {
 		return
 	}
-	c.attestation, c.envelope.Attested = &attestation{}, true
+	c.check, c.envelope.CallerChecks = &check{}, true
 	for _, m := range members {
 		if m.Node != leader {
-			ask := &wire.Envelope_Confirm{Confirm: &wire.Confirm{To: m.Replica}}
+			ask := &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{To: m.Replica}}
 			r.node.Send(m.Node, &wire.Envelope{ToShard: shard, FromShard: c.envelope.FromShard, Call: c.envelope.Call, Body: ask})
 		}
 	}
 }
 
-// attested takes a follower's answer.
-func (r *Router) attested(c *call, answer *wire.Confirm) {
-	if c.attestation != nil {
-		c.attestation.answers = append(c.attestation.answers, answer)
+// followerAnswered takes a follower's answer.
+func (r *Router) followerAnswered(c *call, answer *wire.ReadIndex) {
+	if c.check != nil {
+		c.check.answers = append(c.check.answers, answer)
 		r.weigh(c)
 	}
 }
 
 // unconfirmed takes a leader's unconfirmed reply.
-func (r *Router) unconfirmed(c *call, from uint32, tenure *wire.Tenure, reply *wire.Reply) {
-	if c.attestation != nil && from == c.target {
-		c.attestation.tenure, c.attestation.reply = tenure, reply
+func (r *Router) unconfirmed(c *call, from uint32, leadership *wire.Leadership, reply *wire.Reply) {
+	if c.check != nil && from == c.target {
+		c.check.leadership, c.check.reply = leadership, reply
 		r.weigh(c)
 	}
 }
 
 func (r *Router) weigh(c *call) {
-	a := c.attestation
-	if a.tenure == nil {
+	a := c.check
+	if a.leadership == nil {
 		return
 	}
 	agreeing := 1 // the leader
-	for _, follower := range a.tenure.Followers {
-		agrees := func(m *wire.Confirm) bool {
-			return m.From == follower && m.Current <= a.tenure.Term && m.VectorHash == a.tenure.VectorHash
+	for _, follower := range a.leadership.Followers {
+		agrees := func(m *wire.ReadIndex) bool {
+			return m.From == follower && m.Current <= a.leadership.Term && m.VectorHash == a.leadership.VectorHash
 		}
 		if slices.ContainsFunc(a.answers, agrees) {
 			agreeing++
 		}
 	}
-	if agreeing > (len(a.tenure.Followers)+1)/2 {
+	if agreeing > (len(a.leadership.Followers)+1)/2 {
 		r.finish(c, a.reply)
 	}
 }
 
-// stopAttesting leaves it to whichever leader is asked next to confirm itself.
-func (c *call) stopAttesting() {
-	if e := c.envelope; c.attestation != nil {
-		c.attestation, c.envelope = nil, &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body}
+// stopChecking leaves it to whichever leader is asked next to confirm itself.
+func (c *call) stopChecking() {
+	if e := c.envelope; c.check != nil {
+		c.check, c.envelope = nil, &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body}
 	}
 }

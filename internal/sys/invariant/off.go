@@ -1,0 +1,5 @@
+//go:build !failpoints && !race
+
+package invariant
+
+const built = false

@@ -1,0 +1,31 @@
+package wire
+
+// Priority says how soon a request must be served.
+type Priority int
+
+const (
+	// Normal requests are served in order of arrival.
+	Normal Priority = iota
+	// Urgent ones are the steps of a lookup. They overtake the others, and so do their replies.
+	Urgent
+	// Routine ones have nobody waiting for them. They may wait to share a ReadIndex round, or a frame, with others.
+	Routine
+)
+
+// Priority is all that the layers below the shards know of what a request does. It follows
+// from the operation, instead of being a field, so that no caller can forget it or claim more.
+func (r *Request) Priority() Priority {
+	switch op := r.GetOp().(type) {
+	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_AskIndex:
+		return Urgent
+	case *Request_Fetch:
+		if op.Fetch.Routine {
+			return Routine
+		}
+	}
+	return Normal
+}
+
+// OnlyReads reports whether a request has no effect, and its one barrier comes first.
+// Its caller may then make the ReadIndex round itself, while the request is on its way.
+func (r *Request) OnlyReads() bool { return r.GetRead() != nil }

@@ -20,6 +20,8 @@ whose only peer now had another cluster, refused to start. Someone attacking fro
 | Bootstrap only when the first table is asked for | A fresh node could not answer `status` or `/readyz`, or make a key. We kept its one benefit: until its first table, a cluster that one node started unasked answers `unavailable` for any table. |
 | Always yield to the older cluster | It would take acknowledged writes out of service unasked, and let a cluster that still lists a retired machine take over that machine's next life. Only a cluster without tables yields. One with tables halts, durably, since a supervisor would otherwise serve it for half a second at each restart. |
 
+A first version yielded by the node's own copy of the catalog. Our test of halting then failed, in 2 of 36 runs once aimed at it: that copy is saved a moment after a change, so a restarted node could take a cluster with a table for one without. It now asks the catalog first.
+
 Which cluster is older is read from its id, which begins with the time of its bootstrap. A wrong clock can thus leave a second cluster
 that has tables running, or halt a founder of the first; it destroys nothing. What remains without `--join-only`: a founder on an empty disk, no member able to reach it,
 and a client that creates a table there. Those writes are kept, but in a cluster of their own. `status` and the log say so for as long as it could happen.

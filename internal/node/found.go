@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/node/bootstrap"
+	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -101,7 +102,7 @@ func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
 }
 
 // watchConflicts returns when the context ends, or with the reason why this store must give way to another cluster.
-func (n *node) watchConflicts(ctx context.Context, view func() *topology.View) error {
+func (n *node) watchConflicts(ctx context.Context, h *host.Host) error {
 	poll := time.NewTicker(growthPoll)
 	defer poll.Stop()
 	var remindAt time.Time
@@ -111,21 +112,43 @@ func (n *node) watchConflicts(ctx context.Context, view func() *topology.View) e
 		case <-ctx.Done():
 			return nil
 		case now := <-poll.C:
-			if now.After(remindAt) && view().Outgrew(self) {
+			if now.After(remindAt) && h.View().Outgrew(self) {
 				remindAt = now.Add(reminderInterval)
 				n.Log.Warn("on an empty disk, and cut off from the others, this command line would bootstrap a second cluster; add --join-only")
 			}
 		case other := <-n.transport.Conflicts():
-			switch bootstrap.Meet(self, view(), other.Cluster) {
+			switch judge(ctx, self, h, other.Cluster) {
 			case bootstrap.Stay:
 			case bootstrap.Yield:
 				n.Log.Warn("this cluster has no table and was bootstrapped by mistake; joining the older one", "older", api.ClusterName(other.Cluster))
 				return errReplaced
 			case bootstrap.Halt:
-				return n.halt(view().Cluster, other)
+				return n.halt(h.View().Cluster, other)
 			}
 		}
 	}
+}
+
+// judge does not yield by the node's own copy of the catalog, which after a restart may
+// lack a table that the cluster has. It does if the other nodes have gone, and the catalog with them.
+func judge(ctx context.Context, self *api.Node, h *host.Host, other uint64) bootstrap.Verdict {
+	if verdict := bootstrap.Meet(self, h.View(), other); verdict != bootstrap.Yield {
+		return verdict
+	}
+	replies := make(chan *wire.Reply, 1)
+	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{}}}
+	h.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: read}}, admitTimeout, func(r *wire.Reply) { replies <- r })
+	select {
+	case <-ctx.Done():
+	case reply := <-replies:
+		if reply.Error == nil {
+			return bootstrap.Meet(self, new(topology.View).Apply(reply.GetCatalog().GetDelta()), other)
+		}
+		if view := h.View(); view.Size() > 1 {
+			return bootstrap.Meet(self, view, other)
+		}
+	}
+	return bootstrap.Stay // The other cluster will call again.
 }
 
 func (n *node) halt(cluster uint64, other *wire.Identity) error {

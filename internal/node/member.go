@@ -149,7 +149,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		return nil
 	})
 	g.Go(func() error {
-		if err := n.watchConflicts(ctx, h.View); err != nil {
+		if err := n.watchConflicts(ctx, h); err != nil {
 			end(err)
 		}
 		return nil

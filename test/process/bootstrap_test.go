@@ -3,6 +3,8 @@ package process
 import (
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -83,6 +85,9 @@ func TestASecondClusterWithDataHaltsAndTheFirstGoesOn(t *testing.T) {
 	t.Parallel()
 	cluster, c := grown(t, 3)
 	founder := bootstrapAgain(t, cluster)
+	viewFile := filepath.Join(founder.Dir, "view")
+	provisional, err := os.ReadFile(viewFile)
+	must(t, err)
 	second := dial(t, client.Config{Addresses: []string{founder.GRPC}})
 	fill(t, second, "strays", 2)
 	if _, err := second.Table("absent").Get(t.Context(), row{}, &row{}); !errors.Is(err, client.ErrNotFound) {
@@ -100,6 +105,8 @@ func TestASecondClusterWithDataHaltsAndTheFirstGoesOn(t *testing.T) {
 	run(t, founder.Argv...).refuses(t, "also belong to the older cluster")
 	cluster.Thaw(1)
 	cluster.Thaw(2)
+	// It may have stopped before its own copy of the catalog had the table.
+	must(t, os.WriteFile(viewFile, provisional, 0o600))
 	kept := run(t, with(founder, "--join-only")...)
 	eventually(t, "the second cluster's data", func() bool { return getThrough(founder, "strays") == http.StatusOK })
 	must(t, kept.Process.Kill())
@@ -109,6 +116,18 @@ func TestASecondClusterWithDataHaltsAndTheFirstGoesOn(t *testing.T) {
 	restart(t, cluster, 0)
 	awaitRejoin(t, founder)
 	check(t, c, "records", 20)
+}
+
+// The founder yields first, and takes the second cluster's catalog with it.
+func TestANodeThatJoinedASecondClusterYieldsToo(t *testing.T) {
+	t.Parallel()
+	cluster, c := grown(t, 3)
+	bootstrapAgain(t, cluster)
+	newcomer, err := cluster.Add()
+	must(t, err)
+	restart(t, cluster, 1, 2)
+	awaitRejoin(t, cluster.Nodes()[newcomer])
+	awaitHealth(t, c, 4)
 }
 
 func TestANodeThatMayOnlyJoinBootstrapsOncePerInit(t *testing.T) {

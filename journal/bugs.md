@@ -49,7 +49,7 @@ Seeds are not given, because any change to the code changes what a seed does. In
 |---|---|---|---|
 | After a move, the replicas that were left restarted without knowing that the removal was committed, and waited at the gate for the one that had deleted itself. | A shard never settled, in about 1 schedule of 100, before there were any records. | The gate does not wait for a replica that the catalog has dropped, but then asks all that it lists. | `TestSchedules` |
 | A page that needed a second round resumed in a later state. A token's record that moved from ahead of the scan to behind it was in neither round. | P3, 1 in 3,000. | Entries that arrive in the part already read are checked too. | planted `token-lost-in-refill` |
-| A replica at the gate kept a floor that a node had reported before it was lost for good, and `status` named nobody. | A shard never settled. | The answers of lost stores are dropped, and a node that is ahead and down is reported as awaited. | planted `floor-outlives-its-store` |
+| A replica at the gate kept a floor that a node had reported before it was lost for good, and `status` named nobody. | A shard never settled. | The answers of lost stores are dropped, and a node that is ahead and down is reported as awaited. | planted `target-outlives-its-replica` |
 | A witness that had just been thawed answered a new run before it noticed its own pause, with what it had seen two runs ago. It vouched for a cold copy, and a committed command was lost. | A leader lacked a command, 1 in 2,000. | A witness speaks only of the run just before the one that it hears. | `TestAWitnessThatWakesDoesNotSpeakOfTheRunBeforeLast` |
 | A removed replica was deleted as soon as its leader had applied the removal. If that leader was then lost, the other two still counted four voters, and could never elect another. One lost machine stopped a shard for good. | A shard had no leader, 3 in 3,000. | The leader logs one more entry, and reports the removal only when that is committed. | planted `removal-not-sealed` |
 | A shard made while one of three nodes was down got two replicas. Losing either stopped it for good. | A shard had no leader, 1 in 3,000. | The absent node is a founder too. | `TestTableMadeWithANodeDownStillHasThreeReplicas` |

@@ -47,7 +47,7 @@ func (w *world) drawLoss() func() {
 	case w.chance(30):
 		return w.damageDisk
 	}
-	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup)
+	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove)
 }
 
 func (w *world) hurt(length time.Duration) {

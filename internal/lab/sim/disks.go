@@ -129,15 +129,17 @@ func (w *world) loseMachine() {
 	if w.chance(40) { // It goes while everybody is recovering.
 		w.crashMany()
 	}
-	w.during(w.upTo(time.Second), func() {
-		w.note("%s is lost for good", w.suspect)
-		w.suspect.crash(true)
-		w.suspect.held++
-		w.lostNode = w.suspect.disk.node
-	})
+	w.during(w.upTo(time.Second), w.loseSuspect)
 	if w.chance(30) {
 		w.inject(w.upTo(2*time.Second), w.crashMany)
 	}
+}
+
+func (w *world) loseSuspect() {
+	w.note("%s is lost for good", w.suspect)
+	w.suspect.crash(true)
+	w.suspect.held++
+	w.lostNode = w.suspect.disk.node
 }
 
 // reviveFormerGroup moves everything off two of three machines, while one of them is down and knows nothing of it. Then the

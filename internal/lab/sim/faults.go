@@ -293,11 +293,13 @@ func (w *world) jumpClock() {
 	m.wallError += by
 }
 
-func (w *world) drainOne() {
-	name := w.victim().String()
+func (w *world) drainOne() { w.drain(w.victim(), w.upTo(longest)) }
+
+func (w *world) drain(m *machine, d time.Duration) {
+	name := m.String()
 	w.note("%s is drained", name)
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: name}}, func() {
-		w.during(w.upTo(longest), func() {
+		w.during(d, func() {
 			w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: name}}, nil)
 		})
 	})

@@ -109,6 +109,8 @@ type world struct {
 	// lostNode is the store that this act has lost for good, or 0.
 	lostNode uint32
 	givingUp bool
+	// onRemoval, unless nil, is called when the catalog's leader next applies the removal of a member.
+	onRemoval func(leader *machine)
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the restart rule's messages

@@ -79,6 +79,7 @@ func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
 	}
 	entries[e.GetIndex()] = digest
 	p.watchVerdicts(id, e)
+	p.springTrap(id, e)
 }
 
 // checkDeleted finds a replica that a start would make again, empty. It would then

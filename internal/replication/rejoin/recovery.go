@@ -88,6 +88,28 @@ func (s *State) ToAsk(f Facts) []*api.Member {
 	return slices.DeleteFunc(s.union(s.voters(f), f.Plan.GetMembers()...), func(m *api.Member) bool { return s.IsGivenUp(m.Replica) })
 }
 
+// ListedBy returns a version of the catalog that lists a replica, or 0. A node that knows only an older one answers in the
+// replica's place. Such an answer fences nobody, so it is not invited from a mere learner, which may be made and promoted later.
+// A voter's node has forgotten it, and so this disk is the sound one. After a give-up there is nobody else to ask.
+func (s *State) ListedBy(f Facts, replica uint64) (placementVersion uint64) {
+	group := s.NewestGroup(f)
+	invited := contains(group.Voters, replica) || group.Removed.GetReplica() == replica || s.promotionLogged(replica) ||
+		slices.ContainsFunc(group.Voters, func(v *api.Member) bool { return s.IsGivenUp(v.Replica) })
+	if !invited {
+		return 0
+	}
+	return group.PlacementVersion
+}
+
+func (s *State) promotionLogged(replica uint64) bool {
+	for _, c := range s.recovery.changes {
+		if slices.ContainsFunc(c.Promoted, func(p *wire.GroupChange) bool { return p.Member.Replica == replica }) {
+			return true
+		}
+	}
+	return false
+}
+
 // NewestGroup returns the newest group that a recovering replica has heard of.
 func (s *State) NewestGroup(f Facts) *wire.Group {
 	if s.recovery != nil && s.recovery.group.GetIndex() > f.Group.GetIndex() {
@@ -195,10 +217,8 @@ func (s *State) spareAnswers(f Facts) int {
 // neverVoted reports whether a majority knows this replica only as a learner.
 // Then no promotion of it has committed, and nothing that it said has counted.
 func (s *State) neverVoted(f Facts) bool {
-	for _, c := range s.recovery.changes {
-		if slices.ContainsFunc(c.Promoted, func(p *wire.GroupChange) bool { return p.Member.Replica == s.self }) {
-			return false
-		}
+	if s.promotionLogged(s.self) {
+		return false
 	}
 	voters, answered := s.NewestGroup(f).Voters, 0
 	for _, v := range voters {

@@ -72,7 +72,7 @@ func (r *replica) tickRejoin(now time.Duration) {
 		r.askAt = now + askInterval
 		facts := r.facts()
 		for _, m := range r.rejoin.ToAsk(facts) {
-			query := &wire.RejoinQuery{From: r.id, To: m.Replica, Vector: r.rejoin.Vector(), PlacementVersion: r.rejoin.NewestGroup(facts).PlacementVersion}
+			query := &wire.RejoinQuery{From: r.id, To: m.Replica, Vector: r.rejoin.Vector(), PlacementVersion: r.rejoin.ListedBy(facts, m.Replica)}
 			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: query}})
 		}
 	}
@@ -84,8 +84,9 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 	r.flush() // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
 	unapplied := status.GetCommit() - r.applied.Index
-	if unapplied > maxUnapplied || unapplied > 0 && r.rejoin.Phase() == rejoin.Recovering {
-		return // It is still replaying its log, and will be asked again.
+	voter := memberOf(r.applied.Group.Voters, r.id) != nil
+	if unapplied > maxUnapplied || unapplied > 0 && (r.rejoin.Phase() == rejoin.Recovering || !voter) {
+		return // It is still replaying its log, which may make it a voter. It will be asked again.
 	}
 	if r.rejoin.Phase() > rejoin.Normal {
 		r.tellVector(from, q.From)
@@ -98,7 +99,7 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since
 	// it cannot campaign, a target that only it had reached would block everyone.
-	if memberOf(r.applied.Group.Voters, r.id) != nil {
+	if voter {
 		last := r.lastEntry()
 		answer.LastTerm, answer.LastIndex = last.Term, last.Index
 	}
@@ -191,9 +192,10 @@ func (r *replica) tellVector(node uint32, to uint64) {
 }
 
 // receiveVector answers if the sender still lacks something. That ends once the two are equal.
+// A vector from a replica that was given up is not merged, so answering it might never end.
 func (r *replica) receiveVector(from uint32, v *wire.CrashVector, hash uint64) {
 	r.merge(v.From, v.Vector)
-	if hash != r.rejoin.Hash() && r.rejoin.Phase() != rejoin.GivenUp {
+	if hash != r.rejoin.Hash() && r.rejoin.Phase() != rejoin.GivenUp && !r.rejoin.IsGivenUp(v.From) {
 		r.tellVector(from, v.From)
 	}
 }

@@ -187,12 +187,15 @@ func (r *replica) flush() {
 	if ready.SoftState != nil {
 		r.roleChanged(ready.SoftState)
 	}
+	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			r.store(m, ready.MustSync)
 		case raftpb.MsgStorageApply:
 			r.apply(m)
+		case raftpb.MsgVote:
+			voteRequests = append(voteRequests, m)
 		case raftpb.MsgSnap:
 			if r.term != nil {
 				r.term.sendSnapshot(m.GetTo())
@@ -201,6 +204,9 @@ func (r *replica) flush() {
 			r.sendRaft(m)
 		}
 	}
+	// Raft would let the others' votes elect a candidate whose own term is not yet on
+	// disk. After a crash it could win that term again, and log other entries in it.
+	r.deliverOnceSynced(voteRequests)
 	r.probing = false
 }
 

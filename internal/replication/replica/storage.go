@@ -31,10 +31,14 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	if mustSync || m.Snapshot != nil {
 		r.awaitSync()
 	}
+	r.deliverOnceSynced(m.Responses)
+}
+
+func (r *replica) deliverOnceSynced(messages []*raftpb.Message) {
 	if last := len(r.syncing) - 1; last >= 0 {
-		r.syncing[last] = append(r.syncing[last], m.Responses...)
+		r.syncing[last] = append(r.syncing[last], messages...)
 	} else {
-		r.deliver(m.Responses)
+		r.deliver(messages)
 	}
 }
 

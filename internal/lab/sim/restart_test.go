@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+)
+
+// Raft's library elects a candidate by the others' votes alone, while its own term is still on its way to disk. If it then
+// restarted and its marker vouched for it, it could win the same term again, and write other entries under the same numbers.
+func TestNobodyLeadsATermThatItsDiskCouldForget(t *testing.T) {
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed)
+		w.settle("at the start")
+		s := w.view.Shard(api.CatalogShard)
+		candidate := w.homes[s.PreferredLeader]
+		candidate.crash(false)
+		candidate.boot()
+		candidate.process.syncDue = true // Its disk stalls.
+		w.sleep(3 * time.Second)
+
+		logOn := func(m *machine) *raftlog.Log {
+			logs := w.openLogs(m.image()).Logs()
+			return logs[slices.IndexFunc(logs, func(l *raftlog.Log) bool { return l.ID() != 0 })]
+		}
+		own := logOn(candidate)
+		durable, _, _ := own.HardState()
+		for _, member := range s.Members {
+			log := logOn(w.homes[member.Node])
+			term, vote, _ := log.HardState()
+			if vote == own.ID() && term > durable && must(log.Term(log.LastIndex())) == term {
+				w.fail("%s has led term %d, and its disk is still in term %d", candidate, term, durable)
+			}
+		}
+	}
+}

@@ -36,9 +36,9 @@ const (
 	Error_INDEX_NOT_READY  Error_Code = 9
 	Error_UNAVAILABLE      Error_Code = 10
 	Error_OUTCOME_UNKNOWN  Error_Code = 11
-	// Direct only: this node does not lead the shard. This try wrote nothing.
+	// Native protocol only: this node does not lead the shard. This try wrote nothing.
 	Error_NOT_LEADER Error_Code = 12
-	// Direct only: the shard is gone, so read the catalog again. This try wrote nothing.
+	// Native protocol only: the shard is gone, so read the catalog again. This try wrote nothing.
 	Error_SHARD_GONE Error_Code = 13
 )
 
@@ -589,7 +589,7 @@ type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// On Direct, where a scan covers one shard, this is the last key returned.
+	// In the native protocol, where a scan covers one shard, this is the last key returned.
 	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1029,9 +1029,9 @@ func (x *QueryReply) GetRelays() uint32 {
 	return 0
 }
 
-// DirectHello opens a framed connection, which does what Records.Direct does at less
-// cost: docs/api.md describes it. The answer is a DirectReply, with an error or none.
-type DirectHello struct {
+// NativeHello opens a framed connection, which does what Records.Direct does at less
+// cost: docs/api.md describes it. The answer is a NativeReply, with an error or none.
+type NativeHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster that the client means.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1042,20 +1042,20 @@ type DirectHello struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DirectHello) Reset() {
-	*x = DirectHello{}
+func (x *NativeHello) Reset() {
+	*x = NativeHello{}
 	mi := &file_api_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DirectHello) String() string {
+func (x *NativeHello) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DirectHello) ProtoMessage() {}
+func (*NativeHello) ProtoMessage() {}
 
-func (x *DirectHello) ProtoReflect() protoreflect.Message {
+func (x *NativeHello) ProtoReflect() protoreflect.Message {
 	mi := &file_api_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1067,26 +1067,26 @@ func (x *DirectHello) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DirectHello.ProtoReflect.Descriptor instead.
-func (*DirectHello) Descriptor() ([]byte, []int) {
+// Deprecated: Use NativeHello.ProtoReflect.Descriptor instead.
+func (*NativeHello) Descriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *DirectHello) GetCluster() uint64 {
+func (x *NativeHello) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
 	}
 	return 0
 }
 
-func (x *DirectHello) GetApiKey() string {
+func (x *NativeHello) GetApiKey() string {
 	if x != nil {
 		return x.ApiKey
 	}
 	return ""
 }
 
-func (x *DirectHello) GetGateway() bool {
+func (x *NativeHello) GetGateway() bool {
 	if x != nil {
 		return x.Gateway
 	}
@@ -1095,7 +1095,7 @@ func (x *DirectHello) GetGateway() bool {
 
 type DirectRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*DirectRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests      []*NativeRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,16 +1130,16 @@ func (*DirectRequests) Descriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *DirectRequests) GetRequests() []*DirectRequest {
+func (x *DirectRequests) GetRequests() []*NativeRequest {
 	if x != nil {
 		return x.Requests
 	}
 	return nil
 }
 
-// DirectRequest holds one operation, or none as a ping. Table and index names
+// NativeRequest holds one operation, or none as a ping. Table and index names
 // are ignored: the shard decides. A query goes to its value's first bucket.
-type DirectRequest struct {
+type NativeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Shard     uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1152,7 +1152,7 @@ type DirectRequest struct {
 	Query          *QueryRequest `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
 	// The client cannot reach the shard's leader, and this node is to ask in its
 	// place. A write must then have a request id.
-	Detour bool `protobuf:"varint,9,opt,name=detour,proto3" json:"detour,omitempty"`
+	Forward bool `protobuf:"varint,9,opt,name=forward,proto3" json:"forward,omitempty"`
 	// Instead of an operation: the request with this id is no longer wanted. It still gets its
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -1162,20 +1162,20 @@ type DirectRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DirectRequest) Reset() {
-	*x = DirectRequest{}
+func (x *NativeRequest) Reset() {
+	*x = NativeRequest{}
 	mi := &file_api_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DirectRequest) String() string {
+func (x *NativeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DirectRequest) ProtoMessage() {}
+func (*NativeRequest) ProtoMessage() {}
 
-func (x *DirectRequest) ProtoReflect() protoreflect.Message {
+func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1187,82 +1187,82 @@ func (x *DirectRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DirectRequest.ProtoReflect.Descriptor instead.
-func (*DirectRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
+func (*NativeRequest) Descriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *DirectRequest) GetId() uint64 {
+func (x *NativeRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *DirectRequest) GetShard() uint32 {
+func (x *NativeRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *DirectRequest) GetTimeoutMs() uint32 {
+func (x *NativeRequest) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
 	}
 	return 0
 }
 
-func (x *DirectRequest) GetCatalogVersion() uint64 {
+func (x *NativeRequest) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
 	}
 	return 0
 }
 
-func (x *DirectRequest) GetWrite() *WriteRequest {
+func (x *NativeRequest) GetWrite() *WriteRequest {
 	if x != nil {
 		return x.Write
 	}
 	return nil
 }
 
-func (x *DirectRequest) GetGet() *GetRequest {
+func (x *NativeRequest) GetGet() *GetRequest {
 	if x != nil {
 		return x.Get
 	}
 	return nil
 }
 
-func (x *DirectRequest) GetScan() *ScanRequest {
+func (x *NativeRequest) GetScan() *ScanRequest {
 	if x != nil {
 		return x.Scan
 	}
 	return nil
 }
 
-func (x *DirectRequest) GetQuery() *QueryRequest {
+func (x *NativeRequest) GetQuery() *QueryRequest {
 	if x != nil {
 		return x.Query
 	}
 	return nil
 }
 
-func (x *DirectRequest) GetDetour() bool {
+func (x *NativeRequest) GetForward() bool {
 	if x != nil {
-		return x.Detour
+		return x.Forward
 	}
 	return false
 }
 
-func (x *DirectRequest) GetCancel() bool {
+func (x *NativeRequest) GetCancel() bool {
 	if x != nil {
 		return x.Cancel
 	}
 	return false
 }
 
-func (x *DirectRequest) GetAccount() uint64 {
+func (x *NativeRequest) GetAccount() uint64 {
 	if x != nil {
 		return x.Account
 	}
@@ -1271,7 +1271,7 @@ func (x *DirectRequest) GetAccount() uint64 {
 
 type DirectReplies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*DirectReply         `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Replies       []*NativeReply         `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,14 +1306,14 @@ func (*DirectReplies) Descriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *DirectReplies) GetReplies() []*DirectReply {
+func (x *DirectReplies) GetReplies() []*NativeReply {
 	if x != nil {
 		return x.Replies
 	}
 	return nil
 }
 
-type DirectReply struct {
+type NativeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
@@ -1325,20 +1325,20 @@ type DirectReply struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DirectReply) Reset() {
-	*x = DirectReply{}
+func (x *NativeReply) Reset() {
+	*x = NativeReply{}
 	mi := &file_api_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DirectReply) String() string {
+func (x *NativeReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DirectReply) ProtoMessage() {}
+func (*NativeReply) ProtoMessage() {}
 
-func (x *DirectReply) ProtoReflect() protoreflect.Message {
+func (x *NativeReply) ProtoReflect() protoreflect.Message {
 	mi := &file_api_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1350,47 +1350,47 @@ func (x *DirectReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DirectReply.ProtoReflect.Descriptor instead.
-func (*DirectReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
+func (*NativeReply) Descriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *DirectReply) GetId() uint64 {
+func (x *NativeReply) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *DirectReply) GetError() *Error {
+func (x *NativeReply) GetError() *Error {
 	if x != nil {
 		return x.Error
 	}
 	return nil
 }
 
-func (x *DirectReply) GetWrite() *WriteReply {
+func (x *NativeReply) GetWrite() *WriteReply {
 	if x != nil {
 		return x.Write
 	}
 	return nil
 }
 
-func (x *DirectReply) GetGet() *GetReply {
+func (x *NativeReply) GetGet() *GetReply {
 	if x != nil {
 		return x.Get
 	}
 	return nil
 }
 
-func (x *DirectReply) GetScan() *ScanReply {
+func (x *NativeReply) GetScan() *ScanReply {
 	if x != nil {
 		return x.Scan
 	}
 	return nil
 }
 
-func (x *DirectReply) GetQuery() *QueryReply {
+func (x *NativeReply) GetQuery() *QueryReply {
 	if x != nil {
 		return x.Query
 	}
@@ -1507,13 +1507,13 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relaysB\t\n" +
 	"\a_lag_ms\"Z\n" +
-	"\vDirectHello\x12\x18\n" +
+	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\bR\agateway\"J\n" +
 	"\x0eDirectRequests\x128\n" +
-	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.DirectRequestR\brequests\"\x8a\x03\n" +
-	"\rDirectRequest\x12\x0e\n" +
+	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.NativeRequestR\brequests\"\x8c\x03\n" +
+	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1522,13 +1522,13 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05write\x18\x05 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12+\n" +
 	"\x03get\x18\x06 \x01(\v2\x19.ledgerline.v1.GetRequestR\x03get\x12.\n" +
 	"\x04scan\x18\a \x01(\v2\x1a.ledgerline.v1.ScanRequestR\x04scan\x121\n" +
-	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x16\n" +
-	"\x06detour\x18\t \x01(\bR\x06detour\x12\x16\n" +
+	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
+	"\aforward\x18\t \x01(\bR\aforward\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
 	"\aaccount\x18\x0f \x01(\x04R\aaccount\"E\n" +
 	"\rDirectReplies\x124\n" +
-	"\areplies\x18\x01 \x03(\v2\x1a.ledgerline.v1.DirectReplyR\areplies\"\x84\x02\n" +
-	"\vDirectReply\x12\x0e\n" +
+	"\areplies\x18\x01 \x03(\v2\x1a.ledgerline.v1.NativeReplyR\areplies\"\x84\x02\n" +
+	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05write\x12)\n" +
@@ -1571,11 +1571,11 @@ var file_api_data_proto_goTypes = []any{
 	(*Bound)(nil),          // 11: ledgerline.v1.Bound
 	(*Condition)(nil),      // 12: ledgerline.v1.Condition
 	(*QueryReply)(nil),     // 13: ledgerline.v1.QueryReply
-	(*DirectHello)(nil),    // 14: ledgerline.v1.DirectHello
+	(*NativeHello)(nil),    // 14: ledgerline.v1.NativeHello
 	(*DirectRequests)(nil), // 15: ledgerline.v1.DirectRequests
-	(*DirectRequest)(nil),  // 16: ledgerline.v1.DirectRequest
+	(*NativeRequest)(nil),  // 16: ledgerline.v1.NativeRequest
 	(*DirectReplies)(nil),  // 17: ledgerline.v1.DirectReplies
-	(*DirectReply)(nil),    // 18: ledgerline.v1.DirectReply
+	(*NativeReply)(nil),    // 18: ledgerline.v1.NativeReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
@@ -1584,17 +1584,17 @@ var file_api_data_proto_depIdxs = []int32{
 	11, // 3: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
 	12, // 4: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
 	2,  // 5: ledgerline.v1.Condition.op:type_name -> ledgerline.v1.Condition.Op
-	16, // 6: ledgerline.v1.DirectRequests.requests:type_name -> ledgerline.v1.DirectRequest
-	4,  // 7: ledgerline.v1.DirectRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 8: ledgerline.v1.DirectRequest.get:type_name -> ledgerline.v1.GetRequest
-	8,  // 9: ledgerline.v1.DirectRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	10, // 10: ledgerline.v1.DirectRequest.query:type_name -> ledgerline.v1.QueryRequest
-	18, // 11: ledgerline.v1.DirectReplies.replies:type_name -> ledgerline.v1.DirectReply
-	3,  // 12: ledgerline.v1.DirectReply.error:type_name -> ledgerline.v1.Error
-	5,  // 13: ledgerline.v1.DirectReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 14: ledgerline.v1.DirectReply.get:type_name -> ledgerline.v1.GetReply
-	9,  // 15: ledgerline.v1.DirectReply.scan:type_name -> ledgerline.v1.ScanReply
-	13, // 16: ledgerline.v1.DirectReply.query:type_name -> ledgerline.v1.QueryReply
+	16, // 6: ledgerline.v1.DirectRequests.requests:type_name -> ledgerline.v1.NativeRequest
+	4,  // 7: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 8: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	8,  // 9: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	10, // 10: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	18, // 11: ledgerline.v1.DirectReplies.replies:type_name -> ledgerline.v1.NativeReply
+	3,  // 12: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 13: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 14: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	9,  // 15: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	13, // 16: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
 	4,  // 17: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
 	6,  // 18: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
 	8,  // 19: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest

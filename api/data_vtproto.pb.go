@@ -338,11 +338,11 @@ func (m *QueryReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DirectHello) CloneVT() *DirectHello {
+func (m *NativeHello) CloneVT() *NativeHello {
 	if m == nil {
-		return (*DirectHello)(nil)
+		return (*NativeHello)(nil)
 	}
-	r := new(DirectHello)
+	r := new(NativeHello)
 	r.Cluster = m.Cluster
 	r.ApiKey = m.ApiKey
 	r.Gateway = m.Gateway
@@ -353,7 +353,7 @@ func (m *DirectHello) CloneVT() *DirectHello {
 	return r
 }
 
-func (m *DirectHello) CloneMessageVT() proto.Message {
+func (m *NativeHello) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -363,7 +363,7 @@ func (m *DirectRequests) CloneVT() *DirectRequests {
 	}
 	r := new(DirectRequests)
 	if rhs := m.Requests; rhs != nil {
-		tmpContainer := make([]*DirectRequest, len(rhs))
+		tmpContainer := make([]*NativeRequest, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -380,11 +380,11 @@ func (m *DirectRequests) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DirectRequest) CloneVT() *DirectRequest {
+func (m *NativeRequest) CloneVT() *NativeRequest {
 	if m == nil {
-		return (*DirectRequest)(nil)
+		return (*NativeRequest)(nil)
 	}
-	r := new(DirectRequest)
+	r := new(NativeRequest)
 	r.Id = m.Id
 	r.Shard = m.Shard
 	r.TimeoutMs = m.TimeoutMs
@@ -393,7 +393,7 @@ func (m *DirectRequest) CloneVT() *DirectRequest {
 	r.Get = m.Get.CloneVT()
 	r.Scan = m.Scan.CloneVT()
 	r.Query = m.Query.CloneVT()
-	r.Detour = m.Detour
+	r.Forward = m.Forward
 	r.Cancel = m.Cancel
 	r.Account = m.Account
 	if len(m.unknownFields) > 0 {
@@ -403,7 +403,7 @@ func (m *DirectRequest) CloneVT() *DirectRequest {
 	return r
 }
 
-func (m *DirectRequest) CloneMessageVT() proto.Message {
+func (m *NativeRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -413,7 +413,7 @@ func (m *DirectReplies) CloneVT() *DirectReplies {
 	}
 	r := new(DirectReplies)
 	if rhs := m.Replies; rhs != nil {
-		tmpContainer := make([]*DirectReply, len(rhs))
+		tmpContainer := make([]*NativeReply, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -430,11 +430,11 @@ func (m *DirectReplies) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DirectReply) CloneVT() *DirectReply {
+func (m *NativeReply) CloneVT() *NativeReply {
 	if m == nil {
-		return (*DirectReply)(nil)
+		return (*NativeReply)(nil)
 	}
-	r := new(DirectReply)
+	r := new(NativeReply)
 	r.Id = m.Id
 	r.Error = m.Error.CloneVT()
 	r.Write = m.Write.CloneVT()
@@ -448,7 +448,7 @@ func (m *DirectReply) CloneVT() *DirectReply {
 	return r
 }
 
-func (m *DirectReply) CloneMessageVT() proto.Message {
+func (m *NativeReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -828,7 +828,7 @@ func (this *QueryReply) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *DirectHello) EqualVT(that *DirectHello) bool {
+func (this *NativeHello) EqualVT(that *NativeHello) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -846,8 +846,8 @@ func (this *DirectHello) EqualVT(that *DirectHello) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *DirectHello) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*DirectHello)
+func (this *NativeHello) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NativeHello)
 	if !ok {
 		return false
 	}
@@ -866,10 +866,10 @@ func (this *DirectRequests) EqualVT(that *DirectRequests) bool {
 		vy := that.Requests[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &DirectRequest{}
+				p = &NativeRequest{}
 			}
 			if q == nil {
-				q = &DirectRequest{}
+				q = &NativeRequest{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -886,7 +886,7 @@ func (this *DirectRequests) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *DirectRequest) EqualVT(that *DirectRequest) bool {
+func (this *NativeRequest) EqualVT(that *NativeRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -916,7 +916,7 @@ func (this *DirectRequest) EqualVT(that *DirectRequest) bool {
 	if !this.Query.EqualVT(that.Query) {
 		return false
 	}
-	if this.Detour != that.Detour {
+	if this.Forward != that.Forward {
 		return false
 	}
 	if this.Cancel != that.Cancel {
@@ -928,8 +928,8 @@ func (this *DirectRequest) EqualVT(that *DirectRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *DirectRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*DirectRequest)
+func (this *NativeRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NativeRequest)
 	if !ok {
 		return false
 	}
@@ -948,10 +948,10 @@ func (this *DirectReplies) EqualVT(that *DirectReplies) bool {
 		vy := that.Replies[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &DirectReply{}
+				p = &NativeReply{}
 			}
 			if q == nil {
-				q = &DirectReply{}
+				q = &NativeReply{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -968,7 +968,7 @@ func (this *DirectReplies) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *DirectReply) EqualVT(that *DirectReply) bool {
+func (this *NativeReply) EqualVT(that *NativeReply) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -995,8 +995,8 @@ func (this *DirectReply) EqualVT(that *DirectReply) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *DirectReply) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*DirectReply)
+func (this *NativeReply) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NativeReply)
 	if !ok {
 		return false
 	}
@@ -1755,7 +1755,7 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DirectHello) MarshalVT() (dAtA []byte, err error) {
+func (m *NativeHello) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1768,12 +1768,12 @@ func (m *DirectHello) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DirectHello) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NativeHello) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DirectHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NativeHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1856,7 +1856,7 @@ func (m *DirectRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DirectRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *NativeRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1869,12 +1869,12 @@ func (m *DirectRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DirectRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NativeRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DirectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NativeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1901,9 +1901,9 @@ func (m *DirectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Detour {
+	if m.Forward {
 		i--
-		if m.Detour {
+		if m.Forward {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2019,7 +2019,7 @@ func (m *DirectReplies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DirectReply) MarshalVT() (dAtA []byte, err error) {
+func (m *NativeReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2032,12 +2032,12 @@ func (m *DirectReply) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DirectReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NativeReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DirectReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NativeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2413,7 +2413,7 @@ func (m *QueryReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *DirectHello) SizeVT() (n int) {
+func (m *NativeHello) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2449,7 +2449,7 @@ func (m *DirectRequests) SizeVT() (n int) {
 	return n
 }
 
-func (m *DirectRequest) SizeVT() (n int) {
+func (m *NativeRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2483,7 +2483,7 @@ func (m *DirectRequest) SizeVT() (n int) {
 		l = m.Query.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Detour {
+	if m.Forward {
 		n += 2
 	}
 	if m.Cancel {
@@ -2512,7 +2512,7 @@ func (m *DirectReplies) SizeVT() (n int) {
 	return n
 }
 
-func (m *DirectReply) SizeVT() (n int) {
+func (m *NativeReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4589,7 +4589,7 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DirectHello) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *NativeHello) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4612,10 +4612,10 @@ func (m *DirectHello) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DirectHello: wiretype end group for non-group")
+			return fmt.Errorf("proto: NativeHello: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DirectHello: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NativeHello: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4764,7 +4764,7 @@ func (m *DirectRequests) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Requests = append(m.Requests, &DirectRequest{})
+			m.Requests = append(m.Requests, &NativeRequest{})
 			if err := m.Requests[len(m.Requests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4791,7 +4791,7 @@ func (m *DirectRequests) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DirectRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *NativeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4814,10 +4814,10 @@ func (m *DirectRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DirectRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: NativeRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DirectRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NativeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5042,7 +5042,7 @@ func (m *DirectRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Detour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5059,7 +5059,7 @@ func (m *DirectRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Detour = bool(v != 0)
+			m.Forward = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancel", wireType)
@@ -5179,7 +5179,7 @@ func (m *DirectReplies) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Replies = append(m.Replies, &DirectReply{})
+			m.Replies = append(m.Replies, &NativeReply{})
 			if err := m.Replies[len(m.Replies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5206,7 +5206,7 @@ func (m *DirectReplies) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DirectReply) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *NativeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5229,10 +5229,10 @@ func (m *DirectReply) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DirectReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: NativeReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DirectReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NativeReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -186,7 +186,7 @@ func (c *Client) probe(ctx context.Context) (api.AdminClient, error) {
 		if started < len(addresses) {
 			address := addresses[started]
 			probes.Go(func() {
-				node, err := c.greet(ctx, address)
+				node, err := c.probeOne(ctx, address)
 				results <- result{address, node, err}
 			})
 			started++
@@ -209,8 +209,8 @@ func (c *Client) probe(ctx context.Context) (api.AdminClient, error) {
 	return nil, failure
 }
 
-// greet asks one node for its copy of the catalog.
-func (c *Client) greet(ctx context.Context, address string) (api.AdminClient, error) {
+// probeOne asks one node for its copy of the catalog.
+func (c *Client) probeOne(ctx context.Context, address string) (api.AdminClient, error) {
 	conn, err := c.admin.connection(address, c.connect)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,7 @@ type call struct {
 	timer  *time.Timer
 
 	client  *Client
-	request api.DirectRequest
+	request api.NativeRequest
 	target  target
 	view    *topology.View
 	shard   *api.Shard
@@ -94,7 +94,7 @@ func (c *Client) newCall() *call {
 }
 
 // do returns the call's answer. The call must not be used again.
-func (k *call) do(ctx context.Context, locate locator) (*api.DirectReply, error) {
+func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error) {
 	defer k.release(ctx)
 	k.request.Account = uint64(quota.FromContext(ctx))
 	now := time.Now()
@@ -130,7 +130,7 @@ func (k *call) release(ctx context.Context) {
 	}
 }
 
-func (k *call) run(ctx context.Context, locate locator, retry bool) (*api.DirectReply, *api.Error) {
+func (k *call) run(ctx context.Context, locate locator, retry bool) (*api.NativeReply, *api.Error) {
 	for ctx.Err() == nil {
 		if k.view != k.client.view() {
 			if err := k.locate(ctx, locate); err != nil {
@@ -254,7 +254,7 @@ func (k *call) send(link *link, detour bool, now time.Time) error {
 	if len(k.tries) == maxTries || !now.Before(k.lastSend) {
 		return errLinkDown
 	}
-	k.request.TimeoutMs, k.request.Detour = uint32(k.lastSend.Sub(now).Milliseconds())+1, detour
+	k.request.TimeoutMs, k.request.Forward = uint32(k.lastSend.Sub(now).Milliseconds())+1, detour
 	if write := k.request.Write; write != nil {
 		// A try that is marked as a retry has its refusal logged, so that one ends the call.
 		write.Retry = k.uncertain() || k.refusals > 0

@@ -38,7 +38,7 @@ func TestLostWriteIsRetriedUnderItsID(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFake(t)
 			leader := uint32(1)
-			f.answer = func(node uint32, req *api.DirectRequest) *api.DirectReply {
+			f.answer = func(node uint32, req *api.NativeRequest) *api.NativeReply {
 				if node == 1 {
 					return nil
 				}
@@ -97,7 +97,7 @@ func TestWaitingCallsTakeTurns(t *testing.T) {
 func TestUniqueLookupNeedsNoElection(t *testing.T) {
 	f := newFake(t)
 	f.frozen[1] = true
-	f.answer = func(node uint32, _ *api.DirectRequest) *api.DirectReply { return served(node) }
+	f.answer = func(node uint32, _ *api.NativeRequest) *api.NativeReply { return served(node) }
 	c := f.dial(Config{})
 	if _, err := c.Query(t.Context(), query("u")); err != nil {
 		t.Fatal(err)
@@ -125,22 +125,22 @@ func TestWhatEndsAWrite(t *testing.T) {
 	unknown := refusal(api.Error_OUTCOME_UNKNOWN, false)
 	for name, test := range map[string]struct {
 		retry   bool
-		answers []*api.DirectReply
+		answers []*api.NativeReply
 		want    error
 	}{
-		"a first try's refusal":        {false, []*api.DirectReply{refusal(api.Error_DUPLICATE, false), served(1)}, ErrDuplicate},
-		"overload, at once":            {false, []*api.DirectReply{refusal(api.Error_OVERLOADED, false), served(1)}, ErrOverloaded},
-		"success after an outage":      {false, []*api.DirectReply{refusal(api.Error_UNAVAILABLE, false), served(1)}, nil},
-		"success after doubt":          {false, []*api.DirectReply{unknown, served(1)}, nil},
-		"a logged refusal after doubt": {false, []*api.DirectReply{unknown, refusal(api.Error_DUPLICATE, true)}, ErrDuplicate},
-		"no other refusal after doubt": {false, []*api.DirectReply{unknown, refusal(api.Error_DUPLICATE, false)}, ErrOutcomeUnknown},
-		"nor overload":                 {false, []*api.DirectReply{unknown, refusal(api.Error_OVERLOADED, false)}, ErrOutcomeUnknown},
-		"nor after the caller's doubt": {true, []*api.DirectReply{refusal(api.Error_CONDITION_FAILED, false)}, ErrOutcomeUnknown},
+		"a first try's refusal":        {false, []*api.NativeReply{refusal(api.Error_DUPLICATE, false), served(1)}, ErrDuplicate},
+		"overload, at once":            {false, []*api.NativeReply{refusal(api.Error_OVERLOADED, false), served(1)}, ErrOverloaded},
+		"success after an outage":      {false, []*api.NativeReply{refusal(api.Error_UNAVAILABLE, false), served(1)}, nil},
+		"success after doubt":          {false, []*api.NativeReply{unknown, served(1)}, nil},
+		"a logged refusal after doubt": {false, []*api.NativeReply{unknown, refusal(api.Error_DUPLICATE, true)}, ErrDuplicate},
+		"no other refusal after doubt": {false, []*api.NativeReply{unknown, refusal(api.Error_DUPLICATE, false)}, ErrOutcomeUnknown},
+		"nor overload":                 {false, []*api.NativeReply{unknown, refusal(api.Error_OVERLOADED, false)}, ErrOutcomeUnknown},
+		"nor after the caller's doubt": {true, []*api.NativeReply{refusal(api.Error_CONDITION_FAILED, false)}, ErrOutcomeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFake(t)
 			next := 0
-			f.answer = func(node uint32, _ *api.DirectRequest) *api.DirectReply {
+			f.answer = func(node uint32, _ *api.NativeRequest) *api.NativeReply {
 				if node != 1 {
 					return notLeader(1)
 				}
@@ -172,7 +172,7 @@ func TestDeadline(t *testing.T) {
 	})
 	t.Run("a write that is unanswered is unknown, and a read is unavailable", func(t *testing.T) {
 		f := newFake(t)
-		f.answer = func(uint32, *api.DirectRequest) *api.DirectReply { return nil }
+		f.answer = func(uint32, *api.NativeRequest) *api.NativeReply { return nil }
 		c := f.dial(Config{})
 		_, err := c.Write(within(t, 300*time.Millisecond), put())
 		wantError(t, err, ErrOutcomeUnknown)
@@ -194,7 +194,7 @@ func TestDeadline(t *testing.T) {
 
 func TestCancelAndClose(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(uint32, *api.DirectRequest) *api.DirectReply { return nil }
+	f.answer = func(uint32, *api.NativeRequest) *api.NativeReply { return nil }
 	c := f.dial(patient)
 	ctx, cancel := context.WithCancel(t.Context())
 	results := make(chan error)
@@ -219,8 +219,8 @@ func TestCancelAndClose(t *testing.T) {
 
 func TestRecordsOfOneReplyDoNotOverlap(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(uint32, *api.DirectRequest) *api.DirectReply {
-		return &api.DirectReply{Query: &api.QueryReply{Records: [][]byte{key(1), key(2)}}}
+	f.answer = func(uint32, *api.NativeRequest) *api.NativeReply {
+		return &api.NativeReply{Query: &api.QueryReply{Records: [][]byte{key(1), key(2)}}}
 	}
 	reply, err := f.dial(patient).Query(t.Context(), query("x"))
 	if err != nil {
@@ -251,8 +251,8 @@ func BenchmarkWrite(b *testing.B) {
 func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 	f := newFake(t)
 	f.frozen[1] = true // To this client only: the followers go on naming it.
-	f.answer = func(node uint32, req *api.DirectRequest) *api.DirectReply {
-		if req.Detour {
+	f.answer = func(node uint32, req *api.NativeRequest) *api.NativeReply {
+		if req.Forward {
 			return served(node)
 		}
 		return ledBy(1)(node, req)
@@ -274,7 +274,7 @@ func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 
 func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(node uint32, _ *api.DirectRequest) *api.DirectReply {
+	f.answer = func(node uint32, _ *api.NativeRequest) *api.NativeReply {
 		if node == 3 {
 			return notLeader(0)
 		}
@@ -302,10 +302,10 @@ func TestAFirstTrysAnswerDoesNotEndAWriteWhoseRetryIsStillOut(t *testing.T) {
 		k := c.newCall()
 		k.request.Write, k.route = &api.WriteRequest{RequestId: []byte(id)}, c.route(c.view().Shard(2))
 		k.tries = append(k.tries, try{link: c.link(1)}, try{link: c.link(2), retry: true})
-		if reply, _ := k.settle(event{link: c.link(1), reply: &api.DirectReply{}}); (reply != nil) != ends {
+		if reply, _ := k.settle(event{link: c.link(1), reply: &api.NativeReply{}}); (reply != nil) != ends {
 			t.Errorf("under id %q the call got %v", id, reply)
 		}
-		if reply, _ := k.settle(event{link: c.link(2), reply: &api.DirectReply{}}); reply == nil {
+		if reply, _ := k.settle(event{link: c.link(2), reply: &api.NativeReply{}}); reply == nil {
 			t.Errorf("under id %q the retry's answer did not end the call", id)
 		}
 	}

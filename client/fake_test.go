@@ -39,14 +39,14 @@ type fake struct {
 	freshReads      int
 	frozen          map[uint32]bool
 	// answer returns nil to leave a request unanswered.
-	answer func(node uint32, req *api.DirectRequest) *api.DirectReply
+	answer func(node uint32, req *api.NativeRequest) *api.NativeReply
 	seen   []seen
 	forget bool
 }
 
 type seen struct {
 	node uint32
-	*api.DirectRequest
+	*api.NativeRequest
 }
 
 func newFake(t testing.TB) *fake {
@@ -129,8 +129,8 @@ func (f *fake) await(what string, holds func() bool) {
 }
 
 // ledBy answers as a healthy shard does. A version tells which node served.
-func ledBy(leader uint32) func(uint32, *api.DirectRequest) *api.DirectReply {
-	return func(node uint32, _ *api.DirectRequest) *api.DirectReply {
+func ledBy(leader uint32) func(uint32, *api.NativeRequest) *api.NativeReply {
+	return func(node uint32, _ *api.NativeRequest) *api.NativeReply {
 		if node != leader {
 			return notLeader(leader)
 		}
@@ -138,17 +138,17 @@ func ledBy(leader uint32) func(uint32, *api.DirectRequest) *api.DirectReply {
 	}
 }
 
-func served(node uint32) *api.DirectReply {
+func served(node uint32) *api.NativeReply {
 	version := uint64(node)
-	return &api.DirectReply{Write: &api.WriteReply{Version: version}, Get: &api.GetReply{Version: version}, Query: &api.QueryReply{Versions: []uint64{version}}}
+	return &api.NativeReply{Write: &api.WriteReply{Version: version}, Get: &api.GetReply{Version: version}, Query: &api.QueryReply{Versions: []uint64{version}}}
 }
 
-func notLeader(hint uint32) *api.DirectReply {
-	return &api.DirectReply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}}
+func notLeader(hint uint32) *api.NativeReply {
+	return &api.NativeReply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}}
 }
 
-func refusal(code api.Error_Code, logged bool) *api.DirectReply {
-	return &api.DirectReply{Error: &api.Error{Code: code, Message: "no", Logged: logged}}
+func refusal(code api.Error_Code, logged bool) *api.NativeReply {
+	return &api.NativeReply{Error: &api.Error{Code: code, Message: "no", Logged: logged}}
 }
 
 type fakeNode struct {
@@ -189,11 +189,11 @@ type rewound struct {
 func (r rewound) Read(into []byte) (int, error) { return r.Reader.Read(into) }
 
 func (n fakeNode) serve(conn *framed.Conn) {
-	if conn.ReceiveGreeting(&api.DirectHello{}) != nil || conn.SendGreeting(&api.DirectReply{}) != nil {
+	if conn.ReceiveHandshake(&api.NativeHello{}) != nil || conn.SendHandshake(&api.NativeReply{}) != nil {
 		return
 	}
 	for out := outbox.New(); conn.Drain(out) == nil; {
-		req, reply := &api.DirectRequest{}, &api.DirectReply{}
+		req, reply := &api.NativeRequest{}, &api.NativeReply{}
 		if message, err := conn.Receive(maxRequestBytes + 1024); err != nil || req.UnmarshalVTUnsafe(message) != nil {
 			return
 		}

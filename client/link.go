@@ -35,7 +35,7 @@ var (
 // the call, because the node has become suspect.
 type event struct {
 	link  *link
-	reply *api.DirectReply
+	reply *api.NativeReply
 	lost  *api.Error
 	// With lost: the node may have received the try.
 	received bool
@@ -64,7 +64,7 @@ type link struct {
 	client  *Client
 	node    uint32
 	suspect atomic.Bool
-	open    atomic.Pointer[connection] // nil until the greetings are over
+	open    atomic.Pointer[connection] // nil until the handshake is over
 
 	mu sync.Mutex
 	// hangUp ends the connection, and is nil while there is none.
@@ -98,7 +98,7 @@ func (c *Client) link(node uint32) *link {
 }
 
 // send queues a try of a call, and returns its id.
-func (l *link) send(req *api.DirectRequest, events inbox, now time.Time) (uint64, error) {
+func (l *link) send(req *api.NativeRequest, events inbox, now time.Time) (uint64, error) {
 	defer l.flush()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -140,7 +140,7 @@ func (l *link) outOfReach(now time.Time) bool {
 	if !l.owes() && (l.hangUp != nil || l.dial(now)) {
 		l.expect(now)
 		l.pinged = true
-		l.enqueue(&api.DirectRequest{})
+		l.enqueue(&api.NativeRequest{})
 	}
 	return true
 }
@@ -167,19 +167,19 @@ func (l *link) cancel(id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.hangUp != nil {
-		l.put(&api.DirectRequest{Id: id, Cancel: true})
+		l.put(&api.NativeRequest{Id: id, Cancel: true})
 	}
 }
 
 func (l *link) owes() bool { return len(l.waiting) > 0 || l.pinged }
 
-func (l *link) enqueue(req *api.DirectRequest) {
+func (l *link) enqueue(req *api.NativeRequest) {
 	l.lastID++
 	req.Id = l.lastID
 	l.put(req)
 }
 
-func (l *link) put(req *api.DirectRequest) {
+func (l *link) put(req *api.NativeRequest) {
 	// It is serialized at once, so the client holds nothing of its caller's after the call.
 	framed.Put(l.queue, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
 }
@@ -207,7 +207,7 @@ func (l *link) watch() {
 	case !l.pinged:
 		// The ping gets its half even if it was this process that stood still.
 		l.pinged, l.quietSince = true, time.Now().Add(-half)
-		l.enqueue(&api.DirectRequest{})
+		l.enqueue(&api.NativeRequest{})
 	case quiet > hangUpAfter+l.client.config.Silence:
 		l.hangUp(errSilent)
 	case l.doubt():
@@ -256,11 +256,11 @@ func (c *Client) openFramed(ctx context.Context, address string, cluster uint64)
 		return nil, err
 	}
 	conn := framed.Open(ctx, raw, framed.FromClient, address, c.config.TLS)
-	if err := conn.SendGreeting(&api.DirectHello{Cluster: cluster, ApiKey: c.config.APIKey, Gateway: c.config.View != nil}); err != nil {
+	if err := conn.SendHandshake(&api.NativeHello{Cluster: cluster, ApiKey: c.config.APIKey, Gateway: c.config.View != nil}); err != nil {
 		return nil, err
 	}
-	var welcome api.DirectReply
-	if err := conn.ReceiveGreeting(&welcome); err != nil {
+	var welcome api.NativeReply
+	if err := conn.ReceiveHandshake(&welcome); err != nil {
 		return nil, err
 	}
 	if welcome.Error != nil {
@@ -276,7 +276,7 @@ func (l *link) receive(conn *framed.Conn) error {
 		if err != nil {
 			return err
 		}
-		reply := &api.DirectReply{}
+		reply := &api.NativeReply{}
 		if err := reply.UnmarshalVTUnsafe(message); err != nil {
 			return err
 		}
@@ -297,7 +297,7 @@ func (l *link) receive(conn *framed.Conn) error {
 }
 
 // clipRecords keeps an append to one record from running into what follows it.
-func clipRecords(reply *api.DirectReply) {
+func clipRecords(reply *api.NativeReply) {
 	switch {
 	case reply.Write != nil:
 		reply.Write.Record = slices.Clip(reply.Write.Record)
@@ -321,9 +321,9 @@ func (l *link) fail(node *api.Node, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.doubt()
-	greeted := l.open.Swap(nil) != nil // Until then, no request is sent.
+	established := l.open.Swap(nil) != nil // Until then, no request is sent.
 	for _, events := range l.waiting {
-		events <- event{link: l, lost: err, received: greeted}
+		events <- event{link: l, lost: err, received: established}
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)

@@ -12,11 +12,11 @@ func TestSessionNamesOnlyWhatItMust(t *testing.T) {
 	f := newFake(t)
 	f.catalog.Tables = append(f.catalog.Tables, &api.Table{Id: 2, Name: "other"})
 	lsn, lag := uint64(0), new(uint32(10))
-	f.answer = func(_ uint32, req *api.DirectRequest) *api.DirectReply {
+	f.answer = func(_ uint32, req *api.NativeRequest) *api.NativeReply {
 		if req.Write != nil {
 			lsn++
 		}
-		return &api.DirectReply{Write: &api.WriteReply{Token: token.Encode(fakeCluster, fakeTable, 2, lsn)}, Query: &api.QueryReply{LagMs: lag}}
+		return &api.NativeReply{Write: &api.WriteReply{Token: token.Encode(fakeCluster, fakeTable, 2, lsn)}, Query: &api.QueryReply{LagMs: lag}}
 	}
 	s := f.dial(patient).Session()
 	wantTokens := func(want ...string) {

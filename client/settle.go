@@ -9,7 +9,7 @@ import (
 )
 
 // settle takes in the end of a try. It returns the call's answer if that is one.
-func (k *call) settle(e event) (*api.DirectReply, *api.Error) {
+func (k *call) settle(e event) (*api.NativeReply, *api.Error) {
 	at := k.tryAt(e.link.node)
 	retry := k.tries[at].retry
 	k.tries = slices.Delete(k.tries, at, at+1)

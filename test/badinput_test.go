@@ -156,7 +156,7 @@ func grpcBadInput(c curl) {
 			if _, err := records.Write(c.Context(), write); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), mention) {
 				c.Errorf("got %v, want %q", err, mention)
 			}
-			_ = direct.Send(&api.DirectRequests{Requests: []*api.DirectRequest{{Id: 1, Shard: parsed.Positions[0].Shard, TimeoutMs: 60_000, Write: write}}})
+			_ = direct.Send(&api.DirectRequests{Requests: []*api.NativeRequest{{Id: 1, Shard: parsed.Positions[0].Shard, TimeoutMs: 60_000, Write: write}}})
 			replies, err := direct.Recv()
 			if err != nil {
 				c.Fatal(err)

@@ -100,10 +100,12 @@ func hotCommand() *cobra.Command {
 }
 
 func backfillCommand() *cobra.Command {
-	var patience time.Duration
+	var cancelAfter time.Duration
 	s := newScenario("backfill", "Build an index, idle and under the mix")
-	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Backfill(ctx, patience) })
-	cmd.Flags().DurationVar(&patience, "cancel-after", time.Hour, "cancel the build under the mix if it takes longer, and report on that part")
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) {
+		return c.Backfill(ctx, cancelAfter)
+	})
+	cmd.Flags().DurationVar(&cancelAfter, "cancel-after", time.Hour, "cancel the build under the mix if it takes longer, and report on that part")
 	return cmd
 }
 

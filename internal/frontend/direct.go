@@ -23,10 +23,10 @@ const pauseAtBytes = 16 << 20
 // elementTag precedes each element of api.DirectRequests and of api.DirectReplies.
 const elementTag = 1<<3 | byte(protowire.BytesType)
 
-// directStream is a guest on a gRPC stream. One goroutine reads and submits requests,
+// directStream is a session on a gRPC stream. One goroutine reads and submits requests,
 // lanes put replies in the outbox, and the stream's handler sends them.
 type directStream struct {
-	guest
+	session
 	stream api.Records_DirectServer
 	conn   *ingress.Conn
 	// sent is signalled after each batch of replies.
@@ -46,7 +46,7 @@ func (r records) Direct(stream api.Records_DirectServer) error {
 			fill(piece[len(protowire.AppendVarint(append(piece[:0], elementTag), uint64(size))):])
 		})
 	}
-	if err := r.welcome(ctx, r.backend.Load(), &s.guest, metadata.ValueFromIncomingContext(ctx, api.ClusterHeader)...); err != nil {
+	if err := r.welcome(ctx, r.backend.Load(), &s.session, metadata.ValueFromIncomingContext(ctx, api.ClusterHeader)...); err != nil {
 		return err
 	}
 	defer s.leave()

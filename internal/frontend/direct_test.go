@@ -124,13 +124,13 @@ func openDirect(t *testing.T, header ...string) (*heldHost, api.Records_DirectCl
 }
 
 // ask sends some gets and then a ping, and returns the replies that precede the ping's.
-func ask(t *testing.T, stream api.Records_DirectClient, gets int, others ...*api.DirectRequest) (replies []*api.DirectReply) {
+func ask(t *testing.T, stream api.Records_DirectClient, gets int, others ...*api.NativeRequest) (replies []*api.NativeReply) {
 	const ping = 1 << 40
 	batch := &api.DirectRequests{}
 	for id := range gets {
-		batch.Requests = append(batch.Requests, &api.DirectRequest{Id: uint64(id), Shard: 2, Get: &api.GetRequest{}})
+		batch.Requests = append(batch.Requests, &api.NativeRequest{Id: uint64(id), Shard: 2, Get: &api.GetRequest{}})
 	}
-	batch.Requests = append(append(batch.Requests, others...), &api.DirectRequest{Id: ping})
+	batch.Requests = append(append(batch.Requests, others...), &api.NativeRequest{Id: ping})
 	must(t, stream.Send(batch))
 	for len(replies) == 0 || replies[len(replies)-1].Id != ping {
 		in, err := stream.Recv()
@@ -149,10 +149,10 @@ func wantCode(t *testing.T, err error, code api.Error_Code) {
 
 func TestAFullStreamRefusesRequestsButAnswersPings(t *testing.T) {
 	host, stream := openDirect(t)
-	fillWithGets(t, host, func(gets int) []*api.DirectReply { return ask(t, stream, gets) })
+	fillWithGets(t, host, func(gets int) []*api.NativeReply { return ask(t, stream, gets) })
 }
 
-func fillWithGets(t *testing.T, host *heldHost, ask func(gets int) []*api.DirectReply) {
+func fillWithGets(t *testing.T, host *heldHost, ask func(gets int) []*api.NativeReply) {
 	refused := ask(tooManyGets)
 	taken := tooManyGets - len(refused)
 	if len(refused) < 3 || taken < tooManyGets*9/10 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
@@ -169,7 +169,7 @@ func (h *heldHost) answerWrites(record []byte) {
 	h.answerAllWith(&wire.Reply{Result: &wire.Reply_Write{Write: &api.WriteReply{Record: record}}})
 }
 
-func TestAClientThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
+func TestAStreamThatIsNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 	host, stream := openDirect(t)
 	record := make([]byte, 256<<10)
 	gets := 2 * testMemory / len(record)
@@ -201,9 +201,9 @@ func TestRepliesOutliveTheLastRequest(t *testing.T) {
 func TestIllFormedRequestsAreInvalid(t *testing.T) {
 	_, stream := openDirect(t)
 	replies := ask(t, stream, 0,
-		&api.DirectRequest{Shard: 2, Get: &api.GetRequest{}, Write: &api.WriteRequest{}},
-		&api.DirectRequest{Shard: api.CatalogShard, Get: &api.GetRequest{}},
-		&api.DirectRequest{Get: &api.GetRequest{}})
+		&api.NativeRequest{Shard: 2, Get: &api.GetRequest{}, Write: &api.WriteRequest{}},
+		&api.NativeRequest{Shard: api.CatalogShard, Get: &api.GetRequest{}},
+		&api.NativeRequest{Get: &api.GetRequest{}})
 	for i := range 3 {
 		if replies[i].Error.GetCode() != api.Error_INVALID {
 			t.Errorf("request %d got %v", i, replies[i])

@@ -59,10 +59,10 @@ func (s *Server) authorize(ctx context.Context, table string, right api.Grant_Ri
 	return b, rights, nil
 }
 
-// door lets a gRPC call in, or says why not.
-type door func(ctx context.Context, conn *ingress.Conn) (context.Context, error)
+// interceptor lets a gRPC call in, or says why not.
+type interceptor func(ctx context.Context, conn *ingress.Conn) (context.Context, error)
 
-func (s *Server) clientsDoor(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
+func (s *Server) interceptClients(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
 	var secret string
 	for _, header := range metadata.ValueFromIncomingContext(ctx, "authorization") {
 		secret = bearerSecret(header)
@@ -84,15 +84,15 @@ func (s *Server) enter(ctx context.Context, conn *ingress.Conn, right api.Grant_
 	return s.begin(ctx, account)
 }
 
-// openDoor asks for no credentials. A call on an admitted connection is charged to whoever that belongs to.
-func (s *Server) openDoor(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
+// interceptAnyone asks for no credentials. A call on an admitted connection is charged to whoever that belongs to.
+func (s *Server) interceptAnyone(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
 	if s.isStranger(conn) {
 		return ctx, nil
 	}
 	return s.begin(ctx, conn.Account())
 }
 
-func (s *Server) nodesDoor(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
+func (s *Server) interceptNodes(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
 	ctx = withGRPCOrigin(ctx)
 	refusal := s.checkCertificate(ctx)
 	if s.TLS != nil && certs.RoleOf(connectionOf(ctx)) != certs.Node {
@@ -130,7 +130,7 @@ func bearerSecret(header string) string {
 	return header // It matches no key, which is better than to be ignored.
 }
 
-// turnAway words a refusal at the door. One that invites another try must not
+// turnAway words a refusal by an interceptor. One that invites another try must not
 // tell the retry of a write that nothing was written: an earlier try may have been.
 func turnAway(err error, isRetry func() bool) error {
 	e, _ := errors.AsType[*api.Error](err)
@@ -140,7 +140,7 @@ func turnAway(err error, isRetry func() bool) error {
 	return err
 }
 
-// guard is the door for HTTP. It lets in those who have a right on all tables.
+// guard is the interceptor for HTTP. It lets in those who have a right on all tables.
 func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		// A browser asks for a password, which is how the console gets its key.

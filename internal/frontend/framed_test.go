@@ -21,15 +21,15 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// fakeGuest is a client's end of a framed connection.
-type fakeGuest struct {
+// fakeClient is a client's end of a framed connection.
+type fakeClient struct {
 	*testing.T
 	*framed.Conn
 	raw net.Conn
 }
 
-// serveGuests starts a server with a stand-in for the node's loop.
-func serveGuests(t *testing.T) (s *Server, host *heldHost, address string) {
+// serveClients starts a server with a stand-in for the node's loop.
+func serveClients(t *testing.T) (s *Server, host *heldHost, address string) {
 	s, addresses := listenAndServe(t)
 	host = &heldHost{}
 	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
@@ -44,41 +44,41 @@ func serveGuests(t *testing.T) (s *Server, host *heldHost, address string) {
 	return s, host, addresses[0]
 }
 
-func dialAs(t *testing.T, address string, from byte) fakeGuest {
+func dialAs(t *testing.T, address string, from byte) fakeClient {
 	raw, err := net.Dial("tcp", address)
 	must(t, err)
 	must(t, raw.SetDeadline(time.Now().Add(time.Minute)))
-	return fakeGuest{t, framed.Open(t.Context(), raw, from, address, nil), raw}
+	return fakeClient{t, framed.Open(t.Context(), raw, from, address, nil), raw}
 }
 
-func (g fakeGuest) greet(cluster uint64) *api.Error {
-	must(g.T, g.SendGreeting(&api.DirectHello{Cluster: cluster}))
+func (g fakeClient) handshake(cluster uint64) *api.Error {
+	must(g.T, g.SendHandshake(&api.NativeHello{Cluster: cluster}))
 	return g.reply().Error
 }
 
-func admitted(t *testing.T, address string) fakeGuest {
+func admitted(t *testing.T, address string) fakeClient {
 	g := dialAs(t, address, framed.FromClient)
-	if err := g.greet(7); err != nil {
+	if err := g.handshake(7); err != nil {
 		t.Fatal(err)
 	}
 	return g
 }
 
-func (g fakeGuest) reply() *api.DirectReply {
+func (g fakeClient) reply() *api.NativeReply {
 	message, err := g.Receive(maxRequestBytes)
 	must(g.T, err)
-	reply := &api.DirectReply{}
+	reply := &api.NativeReply{}
 	must(g.T, reply.UnmarshalVTUnsafe(message))
 	return reply
 }
 
 // ask sends some gets and then a ping, and returns the replies that precede the ping's.
-func (g fakeGuest) ask(gets int) (replies []*api.DirectReply) {
+func (g fakeClient) ask(gets int) (replies []*api.NativeReply) {
 	out := outbox.New()
 	for id := range gets + 1 {
-		req := &api.DirectRequest{}
+		req := &api.NativeRequest{}
 		if id < gets {
-			req = &api.DirectRequest{Id: uint64(id + 1), Shard: 2, Get: &api.GetRequest{}}
+			req = &api.NativeRequest{Id: uint64(id + 1), Shard: 2, Get: &api.GetRequest{}}
 		}
 		framed.Put(out, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
 	}
@@ -90,7 +90,7 @@ func (g fakeGuest) ask(gets int) (replies []*api.DirectReply) {
 }
 
 // ends returns how many bytes came before the node hung up.
-func (g fakeGuest) ends() int64 {
+func (g fakeClient) ends() int64 {
 	n, err := io.Copy(io.Discard, g.raw)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		g.Fatal("the connection stays open")
@@ -99,12 +99,12 @@ func (g fakeGuest) ends() int64 {
 }
 
 func TestAFullFramedConnectionRefusesRequestsButAnswersPings(t *testing.T) {
-	_, host, address := serveGuests(t)
+	_, host, address := serveClients(t)
 	fillWithGets(t, host, admitted(t, address).ask)
 }
 
-func TestAGuestThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
-	_, host, address := serveGuests(t)
+func TestAClientThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
+	_, host, address := serveClients(t)
 	g, record := admitted(t, address), make([]byte, 256<<10)
 	g.ask(4 * testMemory / len(record))
 	host.answerWrites(record)
@@ -114,8 +114,8 @@ func TestAGuestThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 	}
 }
 
-func TestAGuestThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T) {
-	_, host, address := serveGuests(t)
+func TestAClientThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T) {
+	_, host, address := serveClients(t)
 	g, row := admitted(t, address), make([]byte, 256<<10)
 	pages := 4 * testMemory / len(row)
 	g.ask(pages)
@@ -127,10 +127,10 @@ func TestAGuestThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T) 
 }
 
 func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
-	_, _, address := serveGuests(t)
+	_, _, address := serveClients(t)
 	bystander := admitted(t, address)
 	for _, bytes := range [][]byte{{0, 0, 0, 2, 0x0a, 0xff}, binary.BigEndian.AppendUint32(nil, maxRequestBytes+1)} {
-		for _, g := range []fakeGuest{dialAs(t, address, framed.FromClient), admitted(t, address)} {
+		for _, g := range []fakeClient{dialAs(t, address, framed.FromClient), admitted(t, address)} {
 			_, err := g.raw.Write(bytes)
 			must(t, err)
 			g.ends()
@@ -139,14 +139,14 @@ func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
 	}
 }
 
-func TestAGuestIsToldWhyItIsRefused(t *testing.T) {
+func TestAClientIsToldWhyItIsRefused(t *testing.T) {
 	var address string
-	limitFiles(t, 512, func() { _, _, address = serveGuests(t) })
-	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).greet(8)), api.Error_UNAVAILABLE)
+	limitFiles(t, 512, func() { _, _, address = serveClients(t) })
+	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).handshake(8)), api.Error_UNAVAILABLE)
 	for range 512 / 2 * 3 / 4 {
 		admitted(t, address)
 	}
-	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).greet(7)), api.Error_OVERLOADED)
+	wantCode(t, grpcutil.ToStatus(dialAs(t, address, framed.FromClient).handshake(7)), api.Error_OVERLOADED)
 }
 
 // limitFiles lowers the open-file limit only while a server is made, so that the test itself has files to spare.
@@ -159,12 +159,12 @@ func limitFiles(t *testing.T, to uint64, makeServer func()) {
 }
 
 // Otherwise strangers could take the files that the storage needs.
-func TestConnectionsThatHaveNotGreetedMakeWay(t *testing.T) {
+func TestConnectionsThatHaveNotShakenHandsMakeWay(t *testing.T) {
 	const limit = 64
 	for name, from := range map[string]byte{"nodes": framed.FromNode, "clients": framed.FromClient} {
 		t.Run(name, func(t *testing.T) {
 			var address string
-			limitFiles(t, 8*limit, func() { _, _, address = serveGuests(t) })
+			limitFiles(t, 8*limit, func() { _, _, address = serveClients(t) })
 			began, first := time.Now(), dialAs(t, address, from)
 			for range limit {
 				dialAs(t, address, from)
@@ -178,18 +178,18 @@ func TestConnectionsThatHaveNotGreetedMakeWay(t *testing.T) {
 	}
 }
 
-func FuzzDirectRequest(f *testing.F) {
-	for _, req := range []*api.DirectRequest{{}, {Shard: 2, Get: &api.GetRequest{Table: "t"}}, {Shard: 2, Query: &api.QueryRequest{Tokens: []string{"x"}}}} {
+func FuzzNativeRequest(f *testing.F) {
+	for _, req := range []*api.NativeRequest{{}, {Shard: 2, Get: &api.GetRequest{Table: "t"}}, {Shard: 2, Query: &api.QueryRequest{Tokens: []string{"x"}}}} {
 		message, _ := req.MarshalVT()
 		f.Add(message)
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		req, host := &api.DirectRequest{}, &heldHost{}
+		req, host := &api.NativeRequest{}, &heldHost{}
 		if req.UnmarshalVTUnsafe(message) != nil || req.Cancel {
 			return
 		}
 		replies := 0
-		s := &guest{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
+		s := &session{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
 		s.caller.Trusted, s.queuedSize, s.open = true, framed.Size, map[uint64]*request{}
 		s.throttle = &throttle{emptyAt: map[quota.Account]time.Time{}}
 		must(t, s.receive(message))

@@ -1,7 +1,7 @@
 // Package frontend answers a node's two ports: one for gRPC and framed connections,
 // and one for HTTP.
 //
-// It decides nothing about records. A guest, which is a client that routes by itself,
+// It decides nothing about records. A client that routes by itself,
 // has its requests handed straight to the host. The other data calls go through the
 // node's own client, and Admin asks the catalog. The ports are open from the start,
 // so that a blank node can be found; until Attach, all else is "unavailable".
@@ -101,7 +101,7 @@ type Server struct {
 	// These are closed by Attach, and after that by ShareRevocations.
 	hasBackend, askedPeers chan struct{}
 
-	// life ends the guests' framed connections.
+	// life ends the sessions' framed connections.
 	life context.Context
 	end  context.CancelFunc
 
@@ -128,15 +128,15 @@ func New(cfg Config) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	api.RegisterRecordsServer(registrar{s, s.clientsDoor}, records{Server: s})
-	api.RegisterAdminServer(registrar{s, s.clientsDoor}, audited{admin{Server: s}})
-	wire.RegisterPeerServer(registrar{s, s.nodesDoor}, peer{Server: s})
+	api.RegisterRecordsServer(registrar{s, s.interceptClients}, records{Server: s})
+	api.RegisterAdminServer(registrar{s, s.interceptClients}, audited{admin{Server: s}})
+	wire.RegisterPeerServer(registrar{s, s.interceptNodes}, peer{Server: s})
 	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	grpc_health_v1.RegisterHealthServer(registrar{s, s.openDoor}, s.health)
+	grpc_health_v1.RegisterHealthServer(registrar{s, s.interceptAnyone}, s.health)
 	if s.TLS == nil {
-		reflection.Register(registrar{s, s.openDoor})
+		reflection.Register(registrar{s, s.interceptAnyone})
 	} else {
-		reflection.Register(registrar{s, s.clientsDoor}) // Its replies are too large to give to strangers.
+		reflection.Register(registrar{s, s.interceptClients}) // Its replies are too large to give to strangers.
 	}
 	s.http = s.newHTTPServer()
 	return s
@@ -183,7 +183,7 @@ func (s *Server) Withdraw() {
 }
 
 // Stop lets the calls in progress finish, for as long as the context lasts, and
-// closes all connections. It does not wait for guests: they
+// closes all connections. It does not wait for client sessions: they
 // send again whatever is left unanswered.
 func (s *Server) Stop(ctx context.Context) {
 	// HTTP goes first, since its calls may pass through this node's gRPC port.

@@ -20,10 +20,10 @@ import (
 // roomPoll is how often a stream looks whether its account has room for its next message.
 const roomPoll = 10 * time.Millisecond
 
-// registrar puts every method of a service behind a door, and reads its messages within the caller's memory.
+// registrar puts every method of a service behind an interceptor, and reads its messages within the caller's memory.
 type registrar struct {
 	*Server
-	door door
+	intercept interceptor
 }
 
 // GetServiceInfo is for the reflection service.
@@ -41,11 +41,11 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
 	r.grpc.RegisterService(&desc, impl)
 }
 
-// enter takes a call through the door. One that leaves its connection a stranger's counts against what that may spend.
+// enter takes a call through the interceptor. One that leaves its connection a stranger's counts against what that may spend.
 func (r registrar) enter(ctx context.Context) (context.Context, *ingress.Conn, error) {
 	p, _ := grpcpeer.FromContext(ctx)
 	conn := ingress.Of(p.Addr)
-	ctx, err := r.door(ctx, conn)
+	ctx, err := r.intercept(ctx, conn)
 	if conn.Stranger() {
 		conn.Spend(callBytes / 2)
 	}
@@ -82,7 +82,7 @@ func receiveOnly(ctx context.Context, memory *quota.Reservation, req any, writes
 		return api.Errorf(api.Error_INVALID, "the call has no request")
 	case err != nil:
 		return err
-	case in.Size > maxDirectBytes:
+	case in.Size > maxNativeBytes:
 		return checkSize(in.Size, 0)
 	case !memory.Grow(copies * in.Size):
 		return turnAway(noMemory(), func() bool { return writes && isRetry(in) })

@@ -35,19 +35,19 @@ func (h *heldHost) abandoned() (gone []bool) {
 	return gone
 }
 
-func (g fakeGuest) send(req *api.DirectRequest) { must(g.T, g.SendGreeting(req)) }
+func (g fakeClient) send(req *api.NativeRequest) { must(g.T, g.SendHandshake(req)) }
 
 func awaitNothingHeld(t *testing.T, s *Server) {
 	t.Helper()
 	eventually(t, "all memory to be given back", func() bool { return s.Memory.Used() == 0 })
 }
 
-func TestCancellingOrHangingUpAbandonsAGuestsRequests(t *testing.T) {
-	s, host, address := serveGuests(t)
+func TestCancellingOrHangingUpAbandonsAClientsRequests(t *testing.T) {
+	s, host, address := serveClients(t)
 	g := admitted(t, address)
 	g.ask(3)
-	g.send(&api.DirectRequest{Id: 2, Cancel: true})
-	g.send(&api.DirectRequest{Id: 9, Cancel: true})
+	g.send(&api.NativeRequest{Id: 2, Cancel: true})
+	g.send(&api.NativeRequest{Id: 9, Cancel: true})
 	if replies := g.ask(0); len(replies) != 0 || !slices.Equal(host.abandoned(), []bool{false, true, false}) {
 		t.Fatalf("got %v, and abandoned are %v", replies, host.abandoned())
 	}
@@ -66,7 +66,7 @@ func TestEndingAStreamAbandonsItsRequests(t *testing.T) {
 	must(t, err)
 	ask(t, stream, 40)
 	host.answerAll(make([]byte, 1<<18)) // They are never read.
-	must(t, stream.Send(&api.DirectRequests{Requests: []*api.DirectRequest{{Shard: 2, Get: &api.GetRequest{}}}}))
+	must(t, stream.Send(&api.DirectRequests{Requests: []*api.NativeRequest{{Shard: 2, Get: &api.GetRequest{}}}}))
 	eventually(t, "the request", func() bool { return len(host.abandoned()) == 1 })
 	hangUp()
 	eventually(t, "it to be abandoned", func() bool { return host.abandoned()[0] })
@@ -89,8 +89,8 @@ func (s serialized) MarshalVT() ([]byte, error) { return s, nil }
 func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 	for _, conditions := range []int{maxFields, 1 << 20, 4_000_000} {
 		message := protowire.AppendBytes([]byte{1 << 3, 77, 2 << 3, 2, 8<<3 | 2}, emptyConditions(conditions))
-		var reply api.DirectReply
-		g := &guest{outbox: outbox.New(), queuedSize: framed.Size, gateway: true, enqueue: func(size int, fill func([]byte)) {
+		var reply api.NativeReply
+		g := &session{outbox: outbox.New(), queuedSize: framed.Size, gateway: true, enqueue: func(size int, fill func([]byte)) {
 			data := make([]byte, size)
 			fill(data)
 			must(t, reply.UnmarshalVTUnsafe(data))
@@ -114,9 +114,9 @@ func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 }
 
 func TestAFramedMessageThatIsTooLargeIsSkipped(t *testing.T) {
-	s, _, address := serveGuests(t)
+	s, _, address := serveClients(t)
 	g, out := admitted(t, address), outbox.New()
-	req := &api.DirectRequest{Id: 5, Shard: 2, Write: &api.WriteRequest{Fields: make([]byte, maxDirectBytes)}}
+	req := &api.NativeRequest{Id: 5, Shard: 2, Write: &api.WriteRequest{Fields: make([]byte, maxNativeBytes)}}
 	framed.Put(out, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
 	must(t, g.Drain(out))
 	if replies := g.ask(0); len(replies) != 1 || replies[0].Id != 5 || replies[0].Error.GetCode() != api.Error_INVALID {
@@ -126,9 +126,9 @@ func TestAFramedMessageThatIsTooLargeIsSkipped(t *testing.T) {
 }
 
 func TestFramedMessagesThatNeverEndHoldOnlyAShare(t *testing.T) {
-	s, _, address := serveGuests(t)
+	s, _, address := serveClients(t)
 	const size = 2 << 20
-	begin := func() fakeGuest {
+	begin := func() fakeClient {
 		g := admitted(t, address)
 		_, err := g.raw.Write(append(binary.BigEndian.AppendUint32(nil, size), make([]byte, 100)...))
 		must(t, err)
@@ -208,13 +208,13 @@ func TestAnHTTPBodyIsReadOnlyAsFarAsThereIsRoom(t *testing.T) {
 }
 
 func TestOneOfAGatewaysCallersCannotFillItsConnection(t *testing.T) {
-	s, host, address := serveGuests(t)
+	s, host, address := serveClients(t)
 	g := dialAs(t, address, framed.FromClient)
-	must(t, g.SendGreeting(&api.DirectHello{Cluster: 7, Gateway: true}))
+	must(t, g.SendHandshake(&api.NativeHello{Cluster: 7, Gateway: true}))
 	g.reply()
 	const greedy = 200
 	for id := range uint64(greedy + 1) {
-		g.send(&api.DirectRequest{Id: id + 1, Shard: 2, Get: &api.GetRequest{}, Account: 1 + id/greedy})
+		g.send(&api.NativeRequest{Id: id + 1, Shard: 2, Get: &api.GetRequest{}, Account: 1 + id/greedy})
 	}
 	g.ask(0)
 	host.answerAllWith(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: make([]byte, 400<<10)}}})

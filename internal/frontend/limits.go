@@ -27,7 +27,7 @@ const (
 	callBytes = 32 << 10
 	// copies is how many times over such a call holds its messages: as they came, as they are passed on, and as they go.
 	copies = 3
-	// requestBytes is what a guest's request takes besides its message.
+	// requestBytes is what a session's request takes besides its message.
 	requestBytes = 2 << 10
 	// fieldBytes is what a field can take once it is decoded.
 	fieldBytes = 128

@@ -68,7 +68,7 @@ func TestAnAddressHasItsShareOfConnectionsUntilOneCloses(t *testing.T) {
 func TestAStreamWithTooManyBytesInFlightRefusesRequests(t *testing.T) {
 	host, stream := openDirect(t)
 	const size = 1 << 20
-	large := &api.DirectRequest{Shard: 2, Write: &api.WriteRequest{RequestId: make([]byte, size)}}
+	large := &api.NativeRequest{Shard: 2, Write: &api.WriteRequest{RequestId: make([]byte, size)}}
 	taken := 0
 	for ; len(ask(t, stream, 0, large)) == 0; taken++ {
 		if taken > share/size {
@@ -98,7 +98,7 @@ func TestAStreamIsNotReadWhileItsRepliesPileUp(t *testing.T) {
 	for unsent, paused := range map[int]bool{pauseAtBytes - 1: false, pauseAtBytes: true} {
 		synctest.Test(t, func(t *testing.T) {
 			stream := &watchedStream{}
-			s := &directStream{stream: stream, conn: &ingress.Conn{Life: t.Context()}, guest: guest{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
+			s := &directStream{stream: stream, conn: &ingress.Conn{Life: t.Context()}, session: session{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
 			s.outbox.Put(unsent, func([]byte) {})
 			go func() { _ = s.read(t.Context()) }()
 			synctest.Wait()

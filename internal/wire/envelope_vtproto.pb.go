@@ -55,9 +55,9 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.CallerChecks = m.CallerChecks
 	r.Leadership = m.Leadership.CloneVT()
 	r.Urgent = m.Urgent
-	r.Onward = m.Onward
+	r.NextHop = m.NextHop
 	r.Origin = m.Origin
-	r.Detour = m.Detour
+	r.Forward = m.Forward
 	r.VectorHash = m.VectorHash
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
@@ -188,7 +188,7 @@ func (m *Request) CloneVT() *Request {
 	r := new(Request)
 	r.CatalogVersion = m.CatalogVersion
 	r.TimeoutMs = m.TimeoutMs
-	r.Detour = m.Detour
+	r.Forward = m.Forward
 	r.Account = m.Account
 	r.AnyReplica = m.AnyReplica
 	if m.Op != nil {
@@ -702,13 +702,13 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if !this.Leadership.EqualVT(that.Leadership) {
 		return false
 	}
-	if this.Onward != that.Onward {
+	if this.NextHop != that.NextHop {
 		return false
 	}
 	if this.Origin != that.Origin {
 		return false
 	}
-	if this.Detour != that.Detour {
+	if this.Forward != that.Forward {
 		return false
 	}
 	if this.VectorHash != that.VectorHash {
@@ -1049,7 +1049,7 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
-	if this.Detour != that.Detour {
+	if this.Forward != that.Forward {
 		return false
 	}
 	if this.Account != that.Account {
@@ -2120,9 +2120,9 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
-	if m.Detour {
+	if m.Forward {
 		i--
-		if m.Detour {
+		if m.Forward {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2139,8 +2139,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.Onward != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Onward))
+	if m.NextHop != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextHop))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2474,9 +2474,9 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Detour {
+	if m.Forward {
 		i--
-		if m.Detour {
+		if m.Forward {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3477,13 +3477,13 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Leadership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Onward != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Onward))
+	if m.NextHop != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextHop))
 	}
 	if m.Origin != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
-	if m.Detour {
+	if m.Forward {
 		n += 3
 	}
 	if m.VectorHash != 0 {
@@ -3655,7 +3655,7 @@ func (m *Request) SizeVT() (n int) {
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.Detour {
+	if m.Forward {
 		n += 3
 	}
 	if m.Account != 0 {
@@ -4830,9 +4830,9 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Onward", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextHop", wireType)
 			}
-			m.Onward = 0
+			m.NextHop = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4842,7 +4842,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Onward |= uint32(b&0x7F) << shift
+				m.NextHop |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4868,7 +4868,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Detour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4885,7 +4885,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Detour = bool(v != 0)
+			m.Forward = bool(v != 0)
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VectorHash", wireType)
@@ -5882,7 +5882,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Detour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5899,7 +5899,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Detour = bool(v != 0)
+			m.Forward = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)

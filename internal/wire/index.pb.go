@@ -303,7 +303,7 @@ type Fetch struct {
 	FullDisk *FullDisk `protobuf:"bytes,15,opt,name=full_disk,json=fullDisk,proto3" json:"full_disk,omitempty"`
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	// Nobody waits for the answer, so it may wait to share a confirmation, or a courier's frame.
+	// Nobody waits for the answer, so it may wait to share a confirmation, or a batching proxy's frame.
 	Routine bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	// That of the index shard's leader.
 	Term          uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// patience is generous: these tests judge what happens, not how fast.
-	patience = time.Minute
-	writers  = 4
+	// waitTimeout is generous: these tests judge what happens, not how fast.
+	waitTimeout = time.Minute
+	writers     = 4
 	// writePause leaves a small machine time for the nodes.
 	writePause = 20 * time.Millisecond
 )
@@ -36,7 +36,7 @@ func must(t *testing.T, err error) {
 // eventually waits until check has no complaint.
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
 		if err := check(); err == nil || time.Now().After(deadline) {
 			must(t, err)
 			return
@@ -46,7 +46,7 @@ func eventually(t *testing.T, check func() error) {
 
 func dial(t *testing.T, addresses []string) *client.Client {
 	t.Helper()
-	c, err := client.Dial(t.Context(), client.Config{Addresses: addresses, Timeout: patience})
+	c, err := client.Dial(t.Context(), client.Config{Addresses: addresses, Timeout: waitTimeout})
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Close()) })
 	return c
@@ -78,7 +78,7 @@ func newLedger(t *testing.T, addresses []string, noteBytes int) *ledger {
 	must(t, l.table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 6}))
 	index := l.table.Index("by_email")
 	must(t, index.Create(t.Context(), client.IndexSpec{Partition: []string{"email"}, Unique: true, Shards: 3}))
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	must(t, index.AwaitReady(ctx, nil))
 	return l

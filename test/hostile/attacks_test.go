@@ -70,7 +70,7 @@ var attacks = []attack{
 	{"forged_tokens", func(c *target, repeat repeater) {
 		_, secret := c.key("orders", api.Grant_READ)
 		query := &api.QueryRequest{Match: record.Doc{}.With("merchant", record.Int(shopMerchant)), Tokens: []string{c.forgedToken()}}
-		message, _ := (&api.DirectRequest{Shard: c.merchantShard(), TimeoutMs: 60_000, Query: query}).MarshalVT()
+		message, _ := (&api.NativeRequest{Shard: c.merchantShard(), TimeoutMs: 60_000, Query: query}).MarshalVT()
 		// Only the shard's leader is of any use to attack, and the others only send the attacker there.
 		leader := c.leaderOf(c.merchantShard())
 		repeat(1, func(ctx context.Context, _ local.Node) {
@@ -209,7 +209,7 @@ func frame(message []byte) []byte {
 func (c *target) dialFramed(ctx context.Context, node local.Node, secret string) net.Conn {
 	conn := c.connect(ctx, node.GRPC, []byte{framed.FromClient})
 	if conn != nil {
-		hello, _ := (&api.DirectHello{Cluster: c.catalog.Cluster, ApiKey: secret}).MarshalVT()
+		hello, _ := (&api.NativeHello{Cluster: c.catalog.Cluster, ApiKey: secret}).MarshalVT()
 		_, _ = conn.Write(frame(hello))
 		_, _ = io.ReadFull(conn, make([]byte, 4)) // An empty reply lets it in.
 	}

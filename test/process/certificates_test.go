@@ -57,24 +57,24 @@ func startApart(t *testing.T) (s *secured, revoke func(node int, serial string) 
 	}
 }
 
-type greeting interface {
+type handshakeMessage interface {
 	MarshalVT() ([]byte, error)
 	UnmarshalVTUnsafe([]byte) error
 }
 
-// openFramed exchanges greetings with a node.
-func (s *secured) openFramed(t *testing.T, node int, from byte, config *tls.Config, hello, welcome greeting) (*framed.Conn, net.Conn) {
+// openFramed shakes hands with a node.
+func (s *secured) openFramed(t *testing.T, node int, from byte, config *tls.Config, hello, welcome handshakeMessage) (*framed.Conn, net.Conn) {
 	raw, err := net.Dial("tcp", s.Addresses()[node])
 	must(t, err)
 	conn := framed.Open(t.Context(), raw, from, s.Addresses()[node], config)
-	must(t, errors.Join(conn.SendGreeting(hello), conn.ReceiveGreeting(welcome)))
+	must(t, errors.Join(conn.SendHandshake(hello), conn.ReceiveHandshake(welcome)))
 	return conn, raw
 }
 
 // ends waits for the other end to hang up on a connection that says nothing.
 func ends(t *testing.T, what string, conn net.Conn) {
 	t.Helper()
-	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	must(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
 	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("%s stays open", what)
 	}
@@ -131,7 +131,7 @@ func TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown(t *testing.T) {
 	s.Kill(1)
 	s.Kill(2)
 
-	_, native := s.openFramed(t, 0, framed.FromClient, alice, &api.DirectHello{}, &api.DirectReply{})
+	_, native := s.openFramed(t, 0, framed.FromClient, alice, &api.NativeHello{}, &api.NativeReply{})
 	web, err := tls.Dial("tcp", s.Nodes()[0].HTTP, alice)
 	must(t, err)
 	defer web.Close()

@@ -19,8 +19,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
-// patience is generous: these tests judge what happens, not how fast.
-const patience = time.Minute
+// waitTimeout is generous: these tests judge what happens, not how fast.
+const waitTimeout = time.Minute
 
 type row struct {
 	ID    int    `json:"id"`
@@ -36,7 +36,7 @@ func must(t *testing.T, err error) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
@@ -45,7 +45,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 func dial(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
-	config.Timeout = patience
+	config.Timeout = waitTimeout
 	c, err := client.Dial(t.Context(), config)
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Close()) })
@@ -99,7 +99,7 @@ func awaitHealth(t *testing.T, c *client.Client, nodes int) (last *api.StatusRep
 
 // request returns the status and the body of an HTTP reply, or 0 and why there was none.
 func request(c *http.Client, method, url, body string, header ...string) (int, string) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	req, _ := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	for i := 0; i < len(header); i += 2 {
@@ -133,7 +133,7 @@ type command struct {
 
 func run(t *testing.T, argv ...string) *command {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*waitTimeout)
 	c := &command{Cmd: exec.CommandContext(ctx, argv[0], argv[1:]...)}
 	c.Stdout, c.Stderr = &c.output, &c.output
 	must(t, c.Start())

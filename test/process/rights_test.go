@@ -33,7 +33,7 @@ func (s *secured) keyForMetrics(t *testing.T) {
 			t.Errorf("%s: got %d: %.200s", call, code, text)
 		}
 	}
-	want(t, "a framed connection", s.greet(t, s.anonymous, key), client.ErrForbidden)
+	want(t, "a framed connection", s.handshake(t, s.anonymous, key), client.ErrForbidden)
 }
 
 func (s *secured) otherTablesAreHidden(t *testing.T) {
@@ -71,7 +71,7 @@ func (s *secured) expiry(t *testing.T) {
 		code, text := s.withKey(brief, "GET /v1/tables", "")
 		return code == http.StatusUnauthorized && strings.Contains(text, "expired")
 	})
-	want(t, "a framed connection", s.greet(t, s.anonymous, brief), client.ErrUnauthenticated)
+	want(t, "a framed connection", s.handshake(t, s.anonymous, brief), client.ErrUnauthenticated)
 	check(t, lasting, "orders", 1)
 	if listed := s.cli(t, "api-key", "list"); strings.Count(listed, "(expired)") != 1 {
 		t.Errorf("the keys are:\n%s", listed)

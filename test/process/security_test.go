@@ -156,7 +156,7 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 	whole, err = connect(t, s.Cluster).Catalog(ctx)
 	must(t, err)
 	accounts := whole.Tables[1].Ranges[0].Shard
-	must(t, stream.Send(&api.DirectRequests{Requests: []*api.DirectRequest{{Shard: accounts, Scan: &api.ScanRequest{Table: "orders"}}}}))
+	must(t, stream.Send(&api.DirectRequests{Requests: []*api.NativeRequest{{Shard: accounts, Scan: &api.ScanRequest{Table: "orders"}}}}))
 	in, err := stream.Recv()
 	must(t, err)
 	want(t, "a scan under another table's name", in.Replies[0].Error, client.ErrForbidden)
@@ -165,9 +165,9 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 func (s *secured) strangers(t *testing.T) {
 	ctx := t.Context()
 	for _, key := range []string{"", "llk_guessed"} {
-		_, err := client.Dial(ctx, client.Config{Addresses: s.Addresses(), TLS: s.anonymous, APIKey: key, Timeout: patience})
+		_, err := client.Dial(ctx, client.Config{Addresses: s.Addresses(), TLS: s.anonymous, APIKey: key, Timeout: waitTimeout})
 		want(t, "dialling with key "+key, err, client.ErrUnauthenticated)
-		want(t, "a framed connection with key "+key, s.greet(t, s.anonymous, key), client.ErrUnauthenticated)
+		want(t, "a framed connection with key "+key, s.handshake(t, s.anonymous, key), client.ErrUnauthenticated)
 	}
 	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Direct(ctx)
 	must(t, err)
@@ -185,7 +185,7 @@ func (s *secured) strangers(t *testing.T) {
 		if _, err := wire.NewPeerClient(s.grpc(t, config)).Identify(ctx, &emptypb.Empty{}); err == nil || grpcutil.FromStatus(err) != nil {
 			t.Errorf("with %s, the handshake did not fail: %v", name, err)
 		}
-		if err := s.greet(t, config, s.keys["*:admin"]); err == nil || errors.As(err, new(*api.Error)) {
+		if err := s.handshake(t, config, s.keys["*:admin"]); err == nil || errors.As(err, new(*api.Error)) {
 			t.Errorf("with %s, a framed connection's handshake did not fail: %v", name, err)
 		}
 	}
@@ -194,12 +194,12 @@ func (s *secured) strangers(t *testing.T) {
 	}
 }
 
-// greet opens a client's framed connection, and returns why that failed.
-func (s *secured) greet(t *testing.T, config *tls.Config, key string) error {
+// handshake opens a client's framed connection, and returns why that failed.
+func (s *secured) handshake(t *testing.T, config *tls.Config, key string) error {
 	raw, err := net.Dial("tcp", s.Addresses()[0])
 	must(t, err)
-	conn, welcome := framed.Open(t.Context(), raw, framed.FromClient, s.Addresses()[0], config), &api.DirectReply{}
-	if err := errors.Join(conn.SendGreeting(&api.DirectHello{ApiKey: key}), conn.ReceiveGreeting(welcome)); err != nil || welcome.Error == nil {
+	conn, welcome := framed.Open(t.Context(), raw, framed.FromClient, s.Addresses()[0], config), &api.NativeReply{}
+	if err := errors.Join(conn.SendHandshake(&api.NativeHello{ApiKey: key}), conn.ReceiveHandshake(welcome)); err != nil || welcome.Error == nil {
 		return err
 	}
 	return welcome.Error

@@ -16,8 +16,8 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// patience is how long one request may keep failing before the transfer does.
-const patience = time.Minute
+// retryTimeout is how long one request may keep failing before the transfer does.
+const retryTimeout = time.Minute
 
 // Cluster is what a transfer needs of a client.
 type Cluster interface {
@@ -59,7 +59,7 @@ func persist(ctx context.Context, call func() error) error {
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := call()
 		passing := errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)
-		if !passing || time.Since(began) > patience {
+		if !passing || time.Since(began) > retryTimeout {
 			return err
 		}
 		select {

@@ -14,8 +14,8 @@ import (
 const forever = time.Duration(math.MaxInt64)
 
 // Backfill builds by_status twice: with nothing else to do, and under half of the capacity.
-// The second build is cancelled if it takes longer than the patience.
-func (c *Cluster) Backfill(ctx context.Context, patience time.Duration) (*report.Result, error) {
+// The second build is cancelled if it takes longer than cancelAfter.
+func (c *Cluster) Backfill(ctx context.Context, cancelAfter time.Duration) (*report.Result, error) {
 	index := c.Layout.StatusIndex()
 	if err := c.alone(ctx); err != nil {
 		return nil, err
@@ -38,10 +38,10 @@ func (c *Cluster) Backfill(ctx context.Context, patience time.Duration) (*report
 		return nil, err
 	}
 	var busy float64
-	t := c.even("backfill", "building", rate, patience+time.Minute)
+	t := c.even("backfill", "building", rate, cancelAfter+time.Minute)
 	t.untilDone = true
 	t.during = func(ctx context.Context, _ time.Time) (err error) {
-		busy, err = c.build(ctx, patience)
+		busy, err = c.build(ctx, cancelAfter)
 		return err
 	}
 	during, err := c.measure(ctx, t)
@@ -74,12 +74,12 @@ func (c *Cluster) alone(ctx context.Context) error {
 	return c.shop.Drop(ctx, c.Layout.StatusIndex().Name)
 }
 
-// build returns the rows per second, from asking for by_status until it is ready or the patience is over.
-func (c *Cluster) build(ctx context.Context, patience time.Duration) (float64, error) {
+// build returns the rows per second, from asking for by_status until it is ready or cancelAfter has passed.
+func (c *Cluster) build(ctx context.Context, cancelAfter time.Duration) (float64, error) {
 	index, began := c.Layout.StatusIndex(), time.Now()
-	patient, cancel := context.WithTimeout(ctx, patience)
+	bounded, cancel := context.WithTimeout(ctx, cancelAfter)
 	defer cancel()
-	if err := c.shop.Build(patient, index); err != nil && time.Since(began) < patience {
+	if err := c.shop.Build(bounded, index); err != nil && time.Since(began) < cancelAfter {
 		return 0, err
 	}
 	took := time.Since(began).Seconds()

@@ -17,7 +17,7 @@ const (
 	loaders          = 2048
 	progressInterval = 100 * time.Millisecond
 	// A record that cannot be written for this long ends the load.
-	patience = time.Minute
+	retryTimeout = time.Minute
 )
 
 // Sink takes loaded records. Taking one twice must do no harm.
@@ -81,8 +81,8 @@ func Persist(ctx context.Context, call func() error) error {
 		if err == nil || final(err) {
 			return err
 		}
-		if time.Since(start) > patience {
-			return fmt.Errorf("still failing after %v: %w", patience, err)
+		if time.Since(start) > retryTimeout {
+			return fmt.Errorf("still failing after %v: %w", retryTimeout, err)
 		}
 		select {
 		case <-time.After(pause):

@@ -66,7 +66,7 @@ func (l *workload) writeThroughout(length time.Duration) {
 	}
 }
 
-// brokenLink cuts two machines apart, one way or both. Once leaders and detours are found, every call must be answered.
+// brokenLink cuts two machines apart, one way or both. Once leaders and the ways to them are found, every call must be answered.
 func (l *workload) brokenLink() {
 	a, length, both := l.victim(), between(l.schedule, 10*time.Second, 20*time.Second), l.chance(70)
 	b := l.othersThan(a)[0]
@@ -94,7 +94,7 @@ func (l *workload) brokenLink() {
 		if !l.await("a call", func() bool { return last != nil }) {
 			return
 		}
-		// Pushes take no detour, and a short change log may not last from one fetch to the next.
+		// Pushes are not forwarded, and a short change log may not last from one fetch to the next.
 		if fellOff := l.maxLogBytes != 0 && last.Failure == history.IndexNotReady; !last.Answered() && !fellOff {
 			l.fail("a %s failed while one link was cut: %s", last.Kind, last.Message)
 		}

@@ -25,7 +25,7 @@ var errNoReply = errors.New("no reply")
 // client calls shards directly, as the real client does. It records every try
 // on its own, so that a shard's wrong answer cannot hide behind a later right one.
 // No partition keeps it from a node, so it also finds leaders that are cut off,
-// and it takes its detours for no reason.
+// and it has its requests forwarded for no reason.
 type client struct {
 	*world
 	name  string
@@ -86,7 +86,7 @@ func (c *client) call(shard uint32, req *wire.Request, done func(history.Call, *
 	var try func(node uint32, hops int)
 	try = func(node uint32, hops int) {
 		call := history.Call{Client: c.name, Sent: c.now, Audit: c.audit}
-		if req.Detour = req.GetCatalog() == nil && c.timeout == 0 && !c.audit && c.chance(c.detoured); req.Detour {
+		if req.Forward = req.GetCatalog() == nil && c.timeout == 0 && !c.audit && c.chance(c.forwarded); req.Forward {
 			node = oneOf(c.schedule, c.view.Nodes()...).Id
 		}
 		c.send(node, shard, req, func(reply *wire.Reply, err error) {

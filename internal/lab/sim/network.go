@@ -26,7 +26,7 @@ func (w *world) latency() time.Duration {
 	return 20*time.Microsecond + w.upTo(w.networkDelay)
 }
 
-// clientLatency now and then outlasts the client's patience.
+// clientLatency now and then outlasts the client's timeout.
 func (w *world) clientLatency() time.Duration {
 	if !w.healed && w.chance(1) {
 		return w.upTo(2 * time.Second)

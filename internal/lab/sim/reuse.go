@@ -21,7 +21,7 @@ const (
 	trials     = "trials" // id, email, kind
 	trialIndex = "by_email"
 	trialKeys  = 4
-	// longestCutOff is long enough for any patience to run out, and for the name to be used again after that.
+	// longestCutOff is long enough for any timeout to run out, and for the name to be used again after that.
 	longestCutOff = 10 * time.Second
 )
 

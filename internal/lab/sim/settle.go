@@ -13,7 +13,7 @@ const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
-	for deadline := w.now + patience; w.err == nil; w.sleep(pollInterval) {
+	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
 		problem := w.problem(reports)
 		if problem == "" {
@@ -29,7 +29,7 @@ func (w *world) settle(when string) bool {
 
 // rest waits until the catalog has not changed for as long as a healthy index may lag.
 func (w *world) rest() {
-	deadline := w.now + patience
+	deadline := w.now + settleTimeout
 	for version := uint64(0); version != w.view.Version && w.settle("for good"); w.sleep(healthyLag) {
 		if version = w.view.Version; w.now > deadline {
 			w.fail("the catalog keeps changing")

@@ -38,8 +38,8 @@ import (
 
 const (
 	maxMachines = 6
-	// patience is how long a cluster without faults may take to settle.
-	patience = 45 * time.Second
+	// settleTimeout is how long a cluster without faults may take to settle.
+	settleTimeout = 45 * time.Second
 	// healthyLag is what P5 allows.
 	healthyLag = 2 * time.Second
 )
@@ -144,13 +144,13 @@ type settings struct {
 	maxShare int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
-	// So many calls in a hundred take a detour, by way of any node.
-	detoured int
+	// So many calls in a hundred are forwarded, by way of any node.
+	forwarded int
 	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
 	succession bool
 	// A grown cluster had one founder.
-	grown        bool
-	courierAbove int
+	grown      bool
+	proxyAbove int
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -177,8 +177,8 @@ func Run(seed uint64, story Story) (result Result) {
 		hotReads:           oneOf(s, 0, 50),
 		maxShare:           oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
-		courierAbove:       oneOf(s, 0, 0, 1),
-		detoured:           oneOf(s, 0, 0, 10, 60),
+		proxyAbove:         oneOf(s, 0, 0, 1),
+		forwarded:          oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
 		maxTombstones:      oneOf[uint64](s, 0, 2),
 		upgrading:          s.chance(20),
@@ -285,7 +285,7 @@ func (w *world) wait(limit time.Duration, done func() bool) bool {
 func (w *world) sleep(d time.Duration) { w.wait(d, func() bool { return false }) }
 
 func (w *world) await(what string, done func() bool) bool {
-	if !w.wait(patience, done) {
+	if !w.wait(settleTimeout, done) {
 		w.fail("gave up waiting for %s", what)
 	}
 	return w.err == nil

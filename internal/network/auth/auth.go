@@ -66,8 +66,8 @@ func (c Caller) Rights(view *topology.View) (Rights, *api.Error) {
 	return key.Grants, nil
 }
 
-// CheckDirect refuses a request that the caller may not make of its shard.
-func (c Caller) CheckDirect(view *topology.View, req *api.DirectRequest) *api.Error {
+// CheckNative refuses a request that the caller may not make of its shard.
+func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Error {
 	if c.Trusted {
 		return nil
 	}

@@ -48,7 +48,7 @@ func TestAKeySeesOnlyItsOwnTables(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	err := Caller{KeyHash: Hash("s")}.CheckDirect(view, &api.DirectRequest{Shard: 12})
+	err := Caller{KeyHash: Hash("s")}.CheckNative(view, &api.NativeRequest{Shard: 12})
 	if err.GetCode() != api.Error_FORBIDDEN || strings.Contains(err.Message, "payroll") {
 		t.Errorf("asking another table's shard: %v", err)
 	}
@@ -83,7 +83,7 @@ func TestAKeyExpires(t *testing.T) {
 		view := twoTables(&api.APIKey{Id: 1, Hash: Hash("s"), Grants: everything, Expires: time.Now().Add(time.Hour).Unix()})
 		for _, wanted := range []api.Error_Code{0, api.Error_UNAUTHENTICATED} {
 			time.Sleep(time.Hour - time.Second)
-			if err := (Caller{KeyHash: Hash("s")}).CheckDirect(view, &api.DirectRequest{Shard: 11}); err.GetCode() != wanted {
+			if err := (Caller{KeyHash: Hash("s")}).CheckNative(view, &api.NativeRequest{Shard: 11}); err.GetCode() != wanted {
 				t.Errorf("at %v: %v", time.Now(), err)
 			}
 		}

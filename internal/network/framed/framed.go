@@ -6,7 +6,7 @@
 // goroutines' wake-ups at each end (journal/wake-ups.md).
 //
 // It shares the gRPC port, and differs in its first byte. TLS, if any, begins
-// after that byte. Then come a greeting each way, and the messages.
+// after that byte. Then come a handshake message each way, and the messages.
 package framed
 
 import (
@@ -32,8 +32,8 @@ const (
 )
 
 const (
-	lengthBytes      = 4
-	maxGreetingBytes = 64 << 10
+	lengthBytes       = 4
+	maxHandshakeBytes = 64 << 10
 	// A node may have thousands of these.
 	readBufferBytes = 16 << 10
 	// maxEagerBytes bounds what TryDrain writes.
@@ -78,7 +78,7 @@ func wrap(ctx context.Context, raw net.Conn) *Conn {
 // Open begins a connection that was dialled. It is closed when the context ends.
 func Open(ctx context.Context, raw net.Conn, from byte, address string, config *tls.Config) *Conn {
 	c := wrap(ctx, raw)
-	_, _ = c.socket.Write([]byte{from}) // An error shows in the greetings.
+	_, _ = c.socket.Write([]byte{from}) // An error shows in the handshake.
 	if config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
@@ -117,7 +117,7 @@ func (c *Conn) EndWhenRevoked(ctx context.Context, end context.CancelCauseFunc) 
 // RemoteAddr returns the other end's address.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-// Socket is for a poller to serve, once the greetings are over.
+// Socket is for a poller to serve, once the handshake is over.
 func (c *Conn) Socket() *poller.Conn { return c.socket.Conn }
 
 // Receive returns a message in memory of its own. After an error it goes on where it was.
@@ -166,22 +166,22 @@ func (c *Conn) Send(message []byte) error {
 	return err
 }
 
-// SendGreeting sends a connection's first message, which fits any new socket.
-func (c *Conn) SendGreeting(greeting interface{ MarshalVT() ([]byte, error) }) error {
-	message, err := greeting.MarshalVT()
+// SendHandshake sends a connection's first message, which fits any new socket.
+func (c *Conn) SendHandshake(hello interface{ MarshalVT() ([]byte, error) }) error {
+	message, err := hello.MarshalVT()
 	if err != nil {
 		return err
 	}
 	return c.Send(message)
 }
 
-// ReceiveGreeting waits for the other end's.
-func (c *Conn) ReceiveGreeting(greeting interface{ UnmarshalVTUnsafe([]byte) error }) error {
-	message, err := c.Receive(maxGreetingBytes)
+// ReceiveHandshake waits for the other end's.
+func (c *Conn) ReceiveHandshake(hello interface{ UnmarshalVTUnsafe([]byte) error }) error {
+	message, err := c.Receive(maxHandshakeBytes)
 	if err != nil {
 		return err
 	}
-	return greeting.UnmarshalVTUnsafe(message)
+	return hello.UnmarshalVTUnsafe(message)
 }
 
 // Size returns what a message of some size takes in an outbox.

@@ -6,7 +6,7 @@ import "time"
 // A busy node's beats cost next to nothing, since they ride in frames that go
 // anyway. So it beats briskly, says so, and is missed sooner. To keep elections
 // away from a node that is merely starved, one that is behind with its work beats
-// as usual, and the patience grows with the longest gap that was lately seen.
+// as usual, and the timeout grows with the longest gap that was lately seen.
 
 const (
 	// BriskInterval is the time between a busy node's beats.
@@ -26,8 +26,8 @@ func (m *Monitor) recentGap(now time.Duration) time.Duration {
 	return m.longestGap - (now-m.longestGapAt)/forgetOneIn
 }
 
-// patience returns how long a peer may be unheard.
-func (m *Monitor) patience(p *watched, now time.Duration) time.Duration {
+// silenceTimeout returns how long a peer may be unheard.
+func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
 	if !p.brisk {
 		return m.silence
 	}

@@ -104,7 +104,7 @@ func (m *Monitor) Tick(now time.Duration) {
 		return unwanted
 	})
 	for _, p := range m.peers {
-		if now-p.heardAt > m.patience(p, now) {
+		if now-p.heardAt > m.silenceTimeout(p, now) {
 			m.setDown(p, true, now)
 		}
 	}

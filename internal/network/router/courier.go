@@ -18,8 +18,8 @@ import (
 // loses is sent again directly. journal/scale.md has the numbers.
 
 const (
-	// DefaultCourierAbove is the size up to which frames are shared well enough without couriers.
-	DefaultCourierAbove = 64
+	// DefaultProxyAbove is the size up to which frames are shared well enough without couriers.
+	DefaultProxyAbove = 64
 	// A carried call waits for three ticks: the courier's twice, and the confirmation's.
 	// After this long it is sent directly, well in time to renew a lease.
 	carriedWithin = 400 * time.Millisecond
@@ -42,23 +42,23 @@ type couriers struct {
 // carry sends a call's first try through a courier, and reports whether it did.
 func (r *Router) carry(c *call) bool {
 	if view := r.node.View(); view != r.view {
-		r.view, r.bySquad = view, view.Couriers(r.above)
+		r.view, r.bySquad = view, view.Proxies(r.above)
 	}
 	if r.bySquad == nil || r.lane.Now() >= r.linkedUntil[c.target] || r.via(c.target) != 0 {
 		return false
 	}
-	courier := r.bySquad[topology.Squad(c.target)]
+	courier := r.bySquad[topology.ProxyGroup(c.target)]
 	if r.node.Peer(courier).Down {
 		return false
 	}
 	c.asked, c.carried = c.target, true
-	r.node.Send(courier, onward(c.envelope, c.target))
+	r.node.Send(courier, withNextHop(c.envelope, c.target))
 	return true
 }
 
-// onward returns a copy of an envelope that its receiver is to pass on.
-func onward(e *wire.Envelope, to uint32) *wire.Envelope {
-	return &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body, Onward: to}
+// withNextHop returns a copy of an envelope that its receiver is to pass on.
+func withNextHop(e *wire.Envelope, to uint32) *wire.Envelope {
+	return &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body, NextHop: to}
 }
 
 func (r *Router) noteLink(node uint32) {
@@ -72,34 +72,34 @@ func WayBack(from uint32, request, answer *wire.Envelope) uint32 {
 	if request.Origin == 0 {
 		return from
 	}
-	if reply := answer.GetReply(); !request.Detour && (reply.Error != nil || reply.SizeVT() > maxCarriedReplyBytes) {
+	if reply := answer.GetReply(); !request.Forward && (reply.Error != nil || reply.SizeVT() > maxCarriedReplyBytes) {
 		return request.Origin
 	}
-	answer.Onward, answer.Detour = request.Origin, request.Detour
+	answer.NextHop, answer.Forward = request.Origin, request.Forward
 	return from
 }
 
-// Courier is the side of the node in the middle. The zero Courier is ready.
-type Courier struct{ held []*wire.Envelope }
+// Proxy is the side of the node in the middle. The zero Proxy is ready.
+type Proxy struct{ held []*wire.Envelope }
 
 // Take takes an envelope that is for another node. One on a detour goes on at once.
 // Any other is held, unless too many are.
-func (r *Courier) Take(node Node, from uint32, e *wire.Envelope) {
-	next := onward(e, e.Onward)
-	next.Origin, next.Detour = from, e.Detour
-	if e.Detour {
-		next.Onward = 0
-		node.Send(e.Onward, next)
+func (r *Proxy) Take(node Node, from uint32, e *wire.Envelope) {
+	next := withNextHop(e, e.NextHop)
+	next.Origin, next.Forward = from, e.Forward
+	if e.Forward {
+		next.NextHop = 0
+		node.Send(e.NextHop, next)
 	} else if len(r.held) < maxHeld {
 		r.held = append(r.held, next)
 	}
 }
 
 // PassOn sends all that is held.
-func (r *Courier) PassOn(node Node) {
+func (r *Proxy) PassOn(node Node) {
 	for _, e := range r.held {
-		to := e.Onward
-		e.Onward = 0
+		to := e.NextHop
+		e.NextHop = 0
 		node.Send(to, e)
 	}
 	clear(r.held)

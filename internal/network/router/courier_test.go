@@ -35,19 +35,19 @@ func TestARoutineFetchAndItsReplyGoThroughTheCourier(t *testing.T) {
 	c.refresh()
 	c.hasAsked(courierOfLeader)
 
-	var courier Courier
+	var courier Proxy
 	courier.Take(c, self, c.last)
 	courier.PassOn(c)
 	c.hasAsked(1)
 
 	request := c.last
 	answer := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}}
-	if to := WayBack(courierOfLeader, request, answer); to != courierOfLeader || answer.Onward != self {
-		t.Errorf("the reply goes to %d, for %d", to, answer.Onward)
+	if to := WayBack(courierOfLeader, request, answer); to != courierOfLeader || answer.NextHop != self {
+		t.Errorf("the reply goes to %d, for %d", to, answer.NextHop)
 	}
 	refusal := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{Error: &api.Error{}}}}
-	if to := WayBack(courierOfLeader, request, refusal); to != self || refusal.Onward != 0 {
-		t.Errorf("the refusal goes to %d, for %d", to, refusal.Onward)
+	if to := WayBack(courierOfLeader, request, refusal); to != self || refusal.NextHop != 0 {
+		t.Errorf("the refusal goes to %d, for %d", to, refusal.NextHop)
 	}
 }
 

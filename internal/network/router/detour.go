@@ -55,8 +55,8 @@ func (r *Router) unreachable(node uint32) bool { return r.node.Peer(node).Down &
 
 func (r *Router) sendRound(c *call, node uint32) {
 	if c.via = r.via(node); c.via != 0 {
-		e := onward(c.envelope, node)
-		e.Detour = true
+		e := withNextHop(c.envelope, node)
+		e.Forward = true
 		r.node.Send(c.via, e)
 	}
 }
@@ -67,7 +67,7 @@ func (r *Router) noteWay(node uint32, answer *wire.Envelope) {
 	case !ok:
 	case answer.Origin == 0:
 		delete(r.detours, node)
-	case answer.Detour:
+	case answer.Forward:
 		r.detours[node] = detour{via: d.via, until: r.lane.Now() + detourFor}
 	}
 }

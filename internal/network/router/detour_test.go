@@ -19,7 +19,7 @@ func TestALeaderOutOfReachIsCalledByWayOfItsFollower(t *testing.T) {
 			c.refusedBy(2, 1)
 			c.hasAsked(1, 2)
 
-			var follower Courier
+			var follower Proxy
 			follower.Take(c, self, c.last)
 			c.hasAsked(1)
 			answer := &wire.Envelope{Call: c.id, Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}}

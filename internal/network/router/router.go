@@ -68,12 +68,12 @@ type call struct {
 	check *check // nil unless this is the first try of a read
 }
 
-// New makes a router. It uses couriers in a cluster of over courierAbove nodes.
-func New(l *sched.Lane, node Node, courierAbove int) *Router {
+// New makes a router. It uses couriers in a cluster of over proxyAbove nodes.
+func New(l *sched.Lane, node Node, proxyAbove int) *Router {
 	// Ids start at random, so that no reply meant for an earlier run is taken.
 	return &Router{
 		lane: l, node: node, leaders: map[uint32]uint32{}, open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8,
-		detours: map[uint32]detour{}, couriers: couriers{above: courierAbove, linkedUntil: map[uint32]time.Duration{}},
+		detours: map[uint32]detour{}, couriers: couriers{above: proxyAbove, linkedUntil: map[uint32]time.Duration{}},
 	}
 }
 

@@ -12,7 +12,7 @@ const maxFrameBytes = 256 << 20
 
 var errSuperseded = errors.New("a newer connection has taken over")
 
-// connection is one with a peer, once the greetings are over. Its two ends are alike: both
+// connection is one with a peer, once the handshake is over. Its two ends are alike: both
 // are read, and either may be the one that its node sends by.
 //
 // It carries frames and empty acknowledgements. Every frame goes through the peer's

@@ -12,10 +12,10 @@ import (
 
 // Divert takes a listener's connections for frames, and returns a listener of
 // the others. With TLS settings, frames are taken only from a node's certificate.
-// A guest's connection is given to serveGuest, and closed when that returns.
+// A client's connection is given to serveClient, and closed when that returns.
 // The listener bounds how many connections wait here, and for how long.
-func (t *Transport) Divert(l *ingress.Listener, serving *tls.Config, serveGuest func(*GuestConn)) net.Listener {
-	d := &diverter{Listener: l, t: t, serving: serving, serveGuest: serveGuest, others: make(chan arrival)}
+func (t *Transport) Divert(l *ingress.Listener, serving *tls.Config, serveClient func(*ClientConn)) net.Listener {
+	d := &diverter{Listener: l, t: t, serving: serving, serveClient: serveClient, others: make(chan arrival)}
 	d.open, d.close = context.WithCancel(t.crew.Life)
 	t.crew.Go(d.acceptAll)
 	return d
@@ -23,12 +23,12 @@ func (t *Transport) Divert(l *ingress.Listener, serving *tls.Config, serveGuest 
 
 type diverter struct {
 	net.Listener
-	t          *Transport
-	serving    *tls.Config
-	serveGuest func(*GuestConn)
-	others     chan arrival
-	open       context.Context
-	close      context.CancelFunc
+	t           *Transport
+	serving     *tls.Config
+	serveClient func(*ClientConn)
+	others      chan arrival
+	open        context.Context
+	close       context.CancelFunc
 }
 
 // arrival is the result of one Accept.
@@ -73,7 +73,7 @@ func (d *diverter) sort(conn *ingress.Conn) {
 	case first[0] == framed.FromNode:
 		d.t.log.Debug("a peer's connection has ended", "from", conn.RemoteAddr(), "reason", d.t.servePeer(conn, d.serving))
 	case first[0] == framed.FromClient:
-		d.t.acceptGuest(conn, d.serving, d.serveGuest)
+		d.t.acceptClient(conn, d.serving, d.serveClient)
 	case d.pass(conn.Life, arrival{conn: &rewoundConn{conn, first}}):
 		return
 	}

@@ -25,7 +25,7 @@ func (t *Transport) servePeer(in *ingress.Conn, serving *tls.Config) (err error)
 		return err
 	}
 	var hello wire.Hello
-	if err := conn.ReceiveGreeting(&hello); err != nil {
+	if err := conn.ReceiveHandshake(&hello); err != nil {
 		return err
 	}
 	if self, from := t.Identity(), hello.From; from.GetCluster() != self.Cluster && from.GetNode() != nil && hello.Name == self.Node.Name {
@@ -36,14 +36,14 @@ func (t *Transport) servePeer(in *ingress.Conn, serving *tls.Config) (err error)
 	incompatible := t.checkFormats(hello.From, hello.Format)
 	welcome := &wire.Welcome{Identity: t.Identity(), Accepted: accepted && incompatible == nil, Format: t.clusterFormat()}
 	if !welcome.Accepted {
-		return errors.Join(incompatible, conn.SendGreeting(welcome))
+		return errors.Join(incompatible, conn.SendHandshake(welcome))
 	}
 	in.AdmitNode()
 	p := t.peer(hello.From.Node.Id)
 	p.offered.Store(c)
 	defer p.offered.CompareAndSwap(c, nil)
 	p.learn(hello.From.Node)
-	if err := conn.SendGreeting(welcome); err != nil {
+	if err := conn.SendHandshake(welcome); err != nil {
 		return err
 	}
 	wait, err := t.poller.Serve(conn.Socket(), p.receiver(c))
@@ -60,7 +60,7 @@ func (t *Transport) accepts(hello *wire.Hello) bool {
 	// A node that is about to serve would rather keep its caller waiting than pass for dead.
 	select {
 	case <-t.ready:
-	case <-time.After(patience / 2):
+	case <-time.After(ackTimeout / 2):
 		return false
 	}
 	self, from := t.Identity(), hello.From.GetNode()

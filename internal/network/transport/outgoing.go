@@ -53,7 +53,7 @@ func (p *peer) runSender() {
 func (p *peer) pause(backoff time.Duration) {
 	select {
 	case <-time.After(backoff/2 + rand.N(backoff/2)):
-	case <-p.greeted:
+	case <-p.seenUp:
 	case <-p.t.crew.Life.Done():
 	}
 }
@@ -126,7 +126,7 @@ func (p *peer) dial() (_ *connection, err error) {
 		return nil, errors.New("its address is not known")
 	}
 	life, hangUp := context.WithCancelCause(p.t.crew.Life)
-	defer time.AfterFunc(patience, func() { hangUp(errSilent) }).Stop()
+	defer time.AfterFunc(ackTimeout, func() { hangUp(errSilent) }).Stop()
 	defer func() {
 		if err != nil {
 			// Hanging up closes the socket, and the reason for that says more than its effect.
@@ -138,7 +138,7 @@ func (p *peer) dial() (_ *connection, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.greet(conn, node); err != nil {
+	if err := p.handshake(conn, node); err != nil {
 		return nil, err
 	}
 	c := p.t.newConnection(life, hangUp, conn)
@@ -149,14 +149,14 @@ func (p *peer) dial() (_ *connection, err error) {
 	return c, err
 }
 
-// greet makes sure that the store at the other end is the one that was meant.
-func (p *peer) greet(conn *framed.Conn, node *api.Node) error {
+// handshake makes sure that the store at the other end is the one that was meant.
+func (p *peer) handshake(conn *framed.Conn, node *api.Node) error {
 	self := p.t.Identity()
-	if err := conn.SendGreeting(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store, Format: p.t.clusterFormat()}); err != nil {
+	if err := conn.SendHandshake(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store, Format: p.t.clusterFormat()}); err != nil {
 		return err
 	}
 	var welcome wire.Welcome
-	if err := conn.ReceiveGreeting(&welcome); err != nil {
+	if err := conn.ReceiveHandshake(&welcome); err != nil {
 		return err
 	}
 	if err := p.t.checkFormats(welcome.Identity, welcome.Format); err != nil {

@@ -25,8 +25,8 @@ type peer struct {
 	sending atomic.Bool
 	// chosenAt is a number drawn when a connection last became current.
 	chosenAt uint64
-	// greeted is signalled when the peer is seen to be up, to cut a backoff short.
-	greeted chan struct{}
+	// seenUp is signalled when the peer is seen to be up, to cut a backoff short.
+	seenUp  chan struct{}
 	learned atomic.Pointer[sighting]
 	// unreachable is set while dials fail.
 	unreachable atomic.Bool
@@ -46,7 +46,7 @@ type sighting struct {
 }
 
 func newPeer(t *Transport, id uint32) *peer {
-	return &peer{t: t, id: id, outbox: outbox.New(), greeted: make(chan struct{}, 1)}
+	return &peer{t: t, id: id, outbox: outbox.New(), seenUp: make(chan struct{}, 1)}
 }
 
 func (p *peer) send(frame []byte) {
@@ -79,7 +79,7 @@ func (p *peer) learn(node *api.Node) {
 		p.t.host.Met(p.id)
 	}
 	select {
-	case p.greeted <- struct{}{}:
+	case p.seenUp <- struct{}{}:
 	default:
 	}
 }

@@ -1,5 +1,5 @@
 // Package transport holds the connections that a node's loop reads and writes: the
-// links to its peers, and those of its guests. A link carries frames both ways, over
+// links to its peers, and those of its clients. A link carries frames both ways, over
 // one connection at a time, which either node may have made.
 //
 // Of the links, it promises the host that
@@ -107,7 +107,7 @@ func (t *Transport) Flush() {
 	}
 }
 
-// A flusher is a peer or a guest.
+// A flusher is a peer or a client.
 type flusher interface{ flush() }
 
 func (t *Transport) flushSoon(f flusher) {

@@ -9,11 +9,11 @@ import (
 const (
 	// An end that has sent nothing for both ackInterval and ackFrames acknowledges;
 	// most pairs of a large cluster are nearly silent. A sender that has waited
-	// patience for that, or for a welcome, hangs up. Left to itself, TCP would take
+	// ackTimeout for that, or for a welcome, hangs up. Left to itself, TCP would take
 	// as long to notice that a partition has healed as the partition had lasted.
 	ackInterval = time.Second
 	ackFrames   = 8
-	patience    = 3 * time.Second
+	ackTimeout  = 3 * time.Second
 )
 
 var errSilent = errors.New("it does not answer")
@@ -30,7 +30,7 @@ type watchdog struct {
 }
 
 func newWatchdog(act func()) *watchdog {
-	w := &watchdog{timer: time.AfterFunc(patience, act), lastHeard: time.Now()}
+	w := &watchdog{timer: time.AfterFunc(ackTimeout, act), lastHeard: time.Now()}
 	w.timer.Stop()
 	return w
 }
@@ -42,7 +42,7 @@ func (w *watchdog) sending() {
 	// The margin allows for the two clocks running at different rates.
 	if w.sent++; !w.owed && w.sent >= ackFrames && w.lastSent.Sub(w.lastHeard) > ackInterval+ackInterval/10 {
 		w.owed = true
-		w.timer.Reset(patience)
+		w.timer.Reset(ackTimeout)
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 	leeway = 4
 	// A hiccup is not overload: an allowance is set after so many ticks in a row at
 	// the full delay, or after more of them at less.
-	patienceTicks = 4
+	overloadTicks = 4
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
@@ -93,7 +93,7 @@ func (a *admission) tick(now, delay time.Duration) {
 		target = a.shedAfter / leeway
 	}
 	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
-	ticks = min(ticks, patienceTicks/2)
+	ticks = min(ticks, overloadTicks/2)
 	if a.overdue += ticks * min(float64(delay)/float64(a.shedAfter), 1); delay < target {
 		a.overdue = 0
 	}
@@ -103,7 +103,7 @@ func (a *admission) tick(now, delay time.Duration) {
 
 	shedsLookups := a.lookups.refused.Load() > 0
 	switch {
-	case math.IsInf(a.allowance, 1) && a.overdue < patienceTicks:
+	case math.IsInf(a.allowance, 1) && a.overdue < overloadTicks:
 	case delay < target, delay < a.shedAfter*leeway && shedsLookups:
 		if a.allowance += a.allowance*growth + 1; a.allowance >= ample*offered {
 			a.allowance = math.Inf(1)
@@ -112,7 +112,7 @@ func (a *admission) tick(now, delay time.Duration) {
 		a.allowance = min(a.allowance, offered) * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
 	}
 	// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
-	if a.helpless < patienceTicks && !shedsLookups {
+	if a.helpless < overloadTicks && !shedsLookups {
 		a.allowance = max(a.allowance, a.lookups.offered)
 	}
 	a.allowance = max(a.allowance, a.lookups.offered/10)

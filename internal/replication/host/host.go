@@ -10,7 +10,7 @@
 //
 //	receive.go    from a socket to a lane
 //	admission.go  which of the clients' requests a lane refuses
-//	port.go       a lane's envelopes, in and out
+//	endpoint.go   a lane's envelopes, in and out
 //	worker.go     a lane of replicas
 //	keeper.go     the node's own lane
 //	compact.go    keeping the log within its size
@@ -94,19 +94,19 @@ type Config struct {
 	Postpone func() bool
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
-	// CourierAbove may be lowered, to have a cluster of few nodes use couriers.
-	CourierAbove int
+	// ProxyAbove may be lowered, to have a cluster of few nodes use batching proxies.
+	ProxyAbove int
 }
 
 // Host is safe for concurrent use.
 type Host struct {
-	cfg      Config
-	view     atomic.Pointer[topology.View]
-	loop     *sched.Loop
-	keeper   *keeper
-	workers  []*worker
-	ports    []*port // the keeper's, then the workers'
-	offloads sync.WaitGroup
+	cfg       Config
+	view      atomic.Pointer[topology.View]
+	loop      *sched.Loop
+	keeper    *keeper
+	workers   []*worker
+	endpoints []*endpoint // the keeper's, then the workers'
+	offloads  sync.WaitGroup
 
 	terms            replica.Terms
 	counters         replica.Counters

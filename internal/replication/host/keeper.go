@@ -19,12 +19,12 @@ import (
 const nodeLog = 0
 
 // keeper is the node's own lane. It runs the agent and the liveness monitor,
-// tells the workers what those learn, serves as a courier, and keeps the log within its size.
+// tells the workers what those learn, serves as a batching proxy, and keeps the log within its size.
 type keeper struct {
-	*port
+	*endpoint
 	agent   shard.Agent
 	monitor *liveness.Monitor
-	courier router.Courier
+	proxy   router.Proxy
 	logs    *raftlog.Writer
 	log     *raftlog.Log
 	meta    *wire.NodeMeta
@@ -36,7 +36,7 @@ type keeper struct {
 
 func newKeeper(h *Host) *keeper {
 	k := &keeper{logs: h.cfg.Logs.NewWriter()}
-	k.port = newPort(h, k)
+	k.endpoint = newEndpoint(h, k)
 	return k
 }
 
@@ -93,7 +93,7 @@ func (k *keeper) start() {
 	k.lane.Every(shard.TickInterval, func() {
 		k.tickMonitor()
 		k.router.Tick()
-		k.courier.PassOn(k)
+		k.proxy.PassOn(k)
 		k.agent.Tick()
 		k.compact()
 	})

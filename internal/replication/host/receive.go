@@ -40,7 +40,7 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 	w.admission.open.Add(1)
 	serve := func() {
 		w.lane.Foreground()
-		if req.Detour {
+		if req.Forward {
 			w.askFor(id, r)
 		} else {
 			w.replicas.Serve(id, r)
@@ -60,7 +60,7 @@ func (w *worker) askFor(id uint32, r *shard.Request) {
 	write := req.GetWrite()
 	if write != nil {
 		if len(write.RequestId) == 0 {
-			r.Fail(api.Errorf(api.Error_INVALID, "a write needs a request id to take a detour"))
+			r.Fail(api.Errorf(api.Error_INVALID, "a write needs a request id to be forwarded"))
 			return
 		}
 		write.Retry = true
@@ -91,7 +91,7 @@ func (h *Host) Receive(from uint32, data []byte) error {
 // distribute posts envelopes to their lanes, at most two posts for each lane.
 func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 	left := h.answerRounds(from, envelopes)
-	for _, p := range h.ports {
+	for _, p := range h.endpoints {
 		urgent, plain := false, false
 		for _, e := range left {
 			if p.takes(e) {
@@ -146,11 +146,11 @@ func (h *Host) workerOf(id uint32) *worker {
 	return h.workers[uint64(id*0x9E3779B1)*uint64(len(h.workers))>>32]
 }
 
-func (h *Host) portOf(e *wire.Envelope) *port {
-	if e.ToShard == 0 || e.Onward != 0 {
-		return h.keeper.port
+func (h *Host) endpointOf(e *wire.Envelope) *endpoint {
+	if e.ToShard == 0 || e.NextHop != 0 {
+		return h.keeper.endpoint
 	}
-	return h.workerOf(e.ToShard).port
+	return h.workerOf(e.ToShard).endpoint
 }
 
 func (h *Host) deadline(req *wire.Request) time.Duration {

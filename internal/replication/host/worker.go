@@ -15,7 +15,7 @@ const reportInterval = 2 * shard.TickInterval
 
 // worker is a lane that runs replicas.
 type worker struct {
-	*port
+	*endpoint
 	replicas  *replica.Set
 	admission admission
 	status    atomic.Pointer[status]
@@ -34,9 +34,9 @@ func newWorker(h *Host) *worker {
 	w := &worker{}
 	w.status.Store(&status{})
 	w.admission.init(h.cfg.ShedAfter)
-	w.port = newPort(h, w)
+	w.endpoint = newEndpoint(h, w)
 	w.replicas = replica.NewSet(replica.Site{
-		Node: w.port, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.keeper.firstRun, Incarnation: h.keeper.meta.Incarnation,
+		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.keeper.firstRun, Incarnation: h.keeper.meta.Incarnation,
 		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
 		Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,

@@ -109,12 +109,12 @@ func (x *indexer) announce() {
 
 // refresh renews a source's subscription, lease and proof of being current.
 //
-// Each squad of nodes has its own phase of the wall clock, at which all index
+// Each proxy group of nodes has its own phase of the wall clock, at which all index
 // shards refresh the sources that it leads. So their fetches share frames and
 // confirmations, and no index shard sends hundreds at once. A wrong clock only
 // spoils the sharing.
 func (x *indexer) refresh(s *source) {
-	phase := time.Duration(topology.Squad(x.term.View().Shard(s.shard).GetPreferredLeader())) * refreshInterval * 382 / 1000
+	phase := time.Duration(topology.ProxyGroup(x.term.View().Shard(s.shard).GetPreferredLeader())) * refreshInterval * 382 / 1000
 	past := time.Duration((uint64(x.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
 	s.refreshAt = x.term.Now() + refreshInterval - past
 	if x.state.ScanEnds[s.position] == 0 {

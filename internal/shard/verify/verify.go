@@ -36,8 +36,8 @@ import (
 const (
 	// walkers is how many shards are walked at once. Few, as the cluster has other work.
 	walkers = 4
-	// stepPatience outlasts a failover, or a node's restart.
-	stepPatience = time.Minute
+	// stepTimeout outlasts a failover, or a node's restart.
+	stepTimeout = time.Minute
 )
 
 // Job verifies one build of an index.
@@ -86,7 +86,7 @@ func (w *walk) shards(ctx context.Context, ranges []*api.Range, checked *int64) 
 		group.Go(func() error {
 			req := &api.VerifyRequest{Table: w.Table.Name, Build: w.Index.Build, Shard: r.Shard, Repair: w.Repair}
 			for {
-				ctx, cancel := context.WithTimeout(ctx, stepPatience)
+				ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 				reply, err := w.Step(ctx, req)
 				cancel()
 				if err != nil {

@@ -11,7 +11,7 @@ import (
 // The loop runs a node's lanes in real time. Its goal is few wake-ups: on a
 // virtual machine, waking a thread costs more than a turn does. So it works in
 // cycles. It reads all sockets, gives each lane that has work a turn, and writes
-// once to each peer and guest.
+// once to each peer and client.
 //
 //   - A quiet node sleeps until something comes, and handles that at once.
 //   - A busy node naps between cycles and is woken by nothing, so its cost in
@@ -35,7 +35,7 @@ const (
 	// A turn goes on for this long before it yields to urgent events.
 	slice = 150 * time.Microsecond
 	// A thread that should be running is taken to have no CPU after this long.
-	patience = 150 * time.Microsecond
+	stallTimeout = 150 * time.Microsecond
 	// A node is busy once so many cycles have come at over half of the full pace.
 	burstCycles = 16
 	// A busy node that finds nothing to do so many times in a row goes to sleep.
@@ -44,7 +44,7 @@ const (
 	stuckAfter = 50 * time.Millisecond
 )
 
-// Sockets are a node's connections to its peers and its guests.
+// Sockets are a node's connections to its peers and its clients.
 // Poll and Flush must be safe for concurrent use.
 type Sockets interface {
 	// Poll posts whatever has arrived, without waiting.
@@ -194,7 +194,7 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 			continue
 		case l.usualTurn() <= left:
 			mine, left = append(mine, l), left-l.usualTurn()
-		case l.offer(now) > patience:
+		case l.offer(now) > stallTimeout:
 			mine = append(mine, l)
 		}
 		busy = true
@@ -219,7 +219,7 @@ func (p *Loop) turnLanes() (busy, relieved bool) {
 // interrupt runs urgent events in the middle of a lane's turn. If the loop is late, or
 // is the one in that turn, it also reads the sockets and sees to the idle lanes.
 func (p *Loop) interrupt(l *Lane, now time.Duration) {
-	standIn := l.driven || p.sockets != nil && now-time.Duration(p.polledAt.Load()) > slice+patience
+	standIn := l.driven || p.sockets != nil && now-time.Duration(p.polledAt.Load()) > slice+stallTimeout
 	if standIn {
 		p.poll(now)
 		for _, other := range p.lanes {

@@ -35,8 +35,8 @@ func link(t *testing.T) (n *Network, near, far net.Conn) {
 	return n, near, far
 }
 
-func receive(conn net.Conn, patience time.Duration) error {
-	_ = conn.SetReadDeadline(time.Now().Add(patience))
+func receive(conn net.Conn, timeout time.Duration) error {
+	_ = conn.SetReadDeadline(time.Now().Add(timeout))
 	_, err := conn.Read(make([]byte, 1))
 	return err
 }

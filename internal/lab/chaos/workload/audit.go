@@ -133,7 +133,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 // left over, but hidden by a check on read.
 func (w *Workload) verify(ctx context.Context, x *api.IndexStatusReply, shard uint32) error {
 	for req := (&api.VerifyRequest{Table: x.Table, Build: x.Index.Build, Shard: shard}); ; {
-		step, cancel := context.WithTimeout(ctx, patience)
+		step, cancel := context.WithTimeout(ctx, settleTimeout)
 		reply, err := w.Admin().Verify(step, req)
 		cancel()
 		if err != nil {

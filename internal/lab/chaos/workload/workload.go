@@ -32,8 +32,8 @@ const (
 	maxAbandoned = 40
 	// retryWindow keeps retries well within the time for which a shard keeps results.
 	retryWindow = 5 * time.Minute
-	// patience is how long a cluster may take to serve again once it is left alone.
-	patience = 3 * time.Minute
+	// settleTimeout is how long a cluster may take to serve again once it is left alone.
+	settleTimeout = 3 * time.Minute
 )
 
 // Config describes a workload.
@@ -178,7 +178,7 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 
 // Await polls until there is no complaint, and otherwise returns the last one.
 func Await(ctx context.Context, complaint func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	var last error
 	for {

@@ -19,22 +19,22 @@ import (
 )
 
 const (
-	// maxDirectBytes is several times the largest record. A longer request is refused undecoded.
-	maxDirectBytes = 2<<20 + 4<<10
+	// maxNativeBytes is several times the largest record. A longer request is refused undecoded.
+	maxNativeBytes = 2<<20 + 4<<10
 	// A shorter one than this is decoded without a count of its fields.
 	uncountedBytes = 256
 	// A longer reply to a read gives way to a refusal if its account has no room. Were it cut off
-	// instead, a guest that reads too slowly would ask for them all again at once, and never get through.
+	// instead, a session that reads too slowly would ask for them all again at once, and never get through.
 	smallReplyBytes = 1 << 10
-	// A guest with more unsent than this is cut off once its account has used up its overdraft.
+	// A session with more unsent than this is cut off once its account has used up its overdraft.
 	backlogBytes = 64 << 10
 )
 
-var directRequest = new(api.DirectRequest).ProtoReflect().Descriptor()
+var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()
 
-// guest is a client that routes by itself, so each of its requests goes straight to a shard.
-// It comes by a framed connection (framed.go), or by a gRPC stream (direct.go). A lane never waits for it.
-type guest struct {
+// session is the connection of a client that routes by itself, so each of its requests goes straight to a shard.
+// It comes by a framed connection (framed.go), or by a gRPC stream (native.go). A lane never waits for it.
+type session struct {
 	host     Host
 	requests *metrics.Requests
 	memory   *quota.Pool
@@ -57,7 +57,7 @@ type guest struct {
 	// queued counts the bytes that have gone into the outbox, and is under its lock.
 	queued   int
 	inFlight atomic.Int64
-	// waitUntil, unless nil, is when the guest may be read again.
+	// waitUntil, unless nil, is when the session may be read again.
 	waitUntil atomic.Pointer[time.Time]
 	// gone cancels its requests, and drops their replies.
 	gone atomic.Bool
@@ -77,7 +77,7 @@ type unsentReply struct {
 
 // request is one that the host has.
 type request struct {
-	guest     *guest
+	session   *session
 	id        uint64
 	size      int
 	write     bool
@@ -87,8 +87,8 @@ type request struct {
 	cancelled atomic.Bool
 }
 
-// welcome readies a guest whose caller has been authorized. If it succeeds, the guest must leave.
-func (s *Server) welcome(ctx context.Context, b *Backend, g *guest, clustersMeant ...string) *api.Error {
+// welcome readies a session whose caller has been authorized. If it succeeds, the session must leave.
+func (s *Server) welcome(ctx context.Context, b *Backend, g *session, clustersMeant ...string) *api.Error {
 	for _, meant := range clustersMeant {
 		if meant != api.ClusterName(b.Host.View().Cluster) {
 			return api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")
@@ -101,8 +101,8 @@ func (s *Server) welcome(ctx context.Context, b *Backend, g *guest, clustersMean
 	return nil
 }
 
-// leave frees all that the guest holds. Its requests go at their shards' next tick.
-func (g *guest) leave() {
+// leave frees all that the session holds. Its requests go at their shards' next tick.
+func (g *session) leave() {
 	g.gone.Store(true)
 	g.outbox.Discard()
 	g.buffered.Release()
@@ -110,15 +110,15 @@ func (g *guest) leave() {
 }
 
 // noteWritten takes word that more of the outbox is with the kernel.
-func (g *guest) noteWritten(bytes int) {
+func (g *session) noteWritten(bytes int) {
 	if g.gateway {
 		bytes -= g.releaseUnsent(bytes)
 	}
 	g.buffered.Shrink(bytes)
 }
 
-// releaseUnsent returns the size of the large replies that are now written. Once the guest has gone, that is all of them.
-func (g *guest) releaseUnsent(written int) (released int) {
+// releaseUnsent returns the size of the large replies that are now written. Once the session has gone, that is all of them.
+func (g *session) releaseUnsent(written int) (released int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.written += written
@@ -131,26 +131,26 @@ func (g *guest) releaseUnsent(written int) (released int) {
 }
 
 // receive takes a serialized request, and keeps it: shards point into it. It returns an error if that is malformed.
-func (g *guest) receive(message []byte) error {
+func (g *session) receive(message []byte) error {
 	fields := 0
 	if len(message) > uncountedBytes {
-		fields = grpcutil.CountFields(message, directRequest, maxFields)
+		fields = grpcutil.CountFields(message, nativeRequest, maxFields)
 	}
 	if err := checkSize(len(message), fields); err != nil {
 		g.turnAway(idOf(message), len(message), err)
 		return nil
 	}
-	direct := &api.DirectRequest{}
-	if err := direct.UnmarshalVTUnsafe(message); err != nil {
+	native := &api.NativeRequest{}
+	if err := native.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
-	g.submit(direct, len(message), fields)
+	g.submit(native, len(message), fields)
 	return nil
 }
 
 func checkSize(size, fields int) *api.Error {
 	switch {
-	case size > maxDirectBytes:
+	case size > maxNativeBytes:
 		return api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", size)
 	case fields > maxFields:
 		return tooManyFields()
@@ -172,33 +172,33 @@ func idOf(message []byte) uint64 {
 	return id
 }
 
-func (g *guest) submit(direct *api.DirectRequest, size, fields int) {
-	req, err := shardRequest(direct)
+func (g *session) submit(native *api.NativeRequest, size, fields int) {
+	req, err := shardRequest(native)
 	if req != nil {
 		// This is asked anew each time, so that a revoked key is refused before its connections are closed.
-		if err = g.caller.CheckDirect(g.host.View(), direct); err != nil {
+		if err = g.caller.CheckNative(g.host.View(), native); err != nil {
 			err = g.refuse(err)
 		}
 	}
 	switch {
 	case err != nil:
-		g.turnAway(direct.Id, size, err)
+		g.turnAway(native.Id, size, err)
 	case req != nil:
-		g.start(direct, req, size, fields)
-	case direct.Cancel:
-		g.cancel(direct.Id)
+		g.start(native, req, size, fields)
+	case native.Cancel:
+		g.cancel(native.Id)
 		g.waste(pingCost + time.Duration(size)*byteCost)
 	default:
 		g.inFlight.Add(1)
-		g.put(&api.DirectReply{Id: direct.Id}, 0)
+		g.put(&api.NativeReply{Id: native.Id}, 0)
 		g.waste(pingCost + time.Duration(size)*byteCost)
 	}
 }
 
-func (g *guest) start(direct *api.DirectRequest, req *wire.Request, size, fields int) {
-	r := &request{guest: g, id: direct.Id, size: size, write: direct.Write != nil, account: g.account}
+func (g *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
+	r := &request{session: g, id: native.Id, size: size, write: native.Write != nil, account: g.account}
 	if g.gateway {
-		r.account = quota.Account(direct.Account)
+		r.account = quota.Account(native.Account)
 	}
 	req.Account, r.memory = uint64(r.account), g.memory.For(r.account)
 	if !r.memory.Grow(requestBytes + 2*size + fields*fieldBytes) { // A shard makes one copy: a command, or a plan.
@@ -210,10 +210,10 @@ func (g *guest) start(direct *api.DirectRequest, req *wire.Request, size, fields
 	g.open[r.id] = r
 	g.mu.Unlock()
 	r.timer = g.requests.Start(req)
-	g.host.Submit(direct.Shard, req, r.abandoned, r.respond)
+	g.host.Submit(native.Shard, req, r.abandoned, r.respond)
 }
 
-func (g *guest) cancel(id uint64) {
+func (g *session) cancel(id uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r := g.open[id]; r != nil {
@@ -221,10 +221,10 @@ func (g *guest) cancel(id uint64) {
 	}
 }
 
-func (r *request) abandoned() bool { return r.cancelled.Load() || r.guest.gone.Load() }
+func (r *request) abandoned() bool { return r.cancelled.Load() || r.session.gone.Load() }
 
 func (r *request) respond(reply *wire.Reply) {
-	g := r.guest
+	g := r.session
 	g.mu.Lock()
 	if g.open[r.id] == r {
 		delete(g.open, r.id)
@@ -232,19 +232,19 @@ func (r *request) respond(reply *wire.Reply) {
 	g.mu.Unlock()
 	r.memory.Release()
 	g.waste(wasteOf(r.size, r.write, reply.Error))
-	r.timer.Stop(g.put(&api.DirectReply{
+	r.timer.Stop(g.put(&api.NativeReply{
 		Id: r.id, Error: reply.Error, Write: reply.GetWrite(), Get: reply.GetGet(), Scan: reply.GetScan(), Query: reply.GetQuery(),
 	}, r.account))
 }
 
 // turnAway refuses a request that no shard has seen.
-func (g *guest) turnAway(id uint64, size int, err *api.Error) {
+func (g *session) turnAway(id uint64, size int, err *api.Error) {
 	g.inFlight.Add(1)
-	g.put(&api.DirectReply{Id: id, Error: err}, 0)
+	g.put(&api.NativeReply{Id: id, Error: err}, 0)
 	g.waste(refusalOf(size))
 }
 
-func (g *guest) waste(cost time.Duration) {
+func (g *session) waste(cost time.Duration) {
 	if cost == 0 || g.gateway {
 		return
 	}
@@ -254,8 +254,8 @@ func (g *guest) waste(cost time.Duration) {
 	}
 }
 
-// takeWait returns how long the guest must now go unread.
-func (g *guest) takeWait() time.Duration {
+// takeWait returns how long the session must now go unread.
+func (g *session) takeWait() time.Duration {
 	if g.waitUntil.Load() == nil {
 		return 0
 	}
@@ -263,7 +263,7 @@ func (g *guest) takeWait() time.Duration {
 }
 
 // put serializes a reply straight into the next batch, and returns the error that the client is told.
-func (g *guest) put(reply *api.DirectReply, account quota.Account) *api.Error {
+func (g *session) put(reply *api.NativeReply, account quota.Account) *api.Error {
 	if g.gone.Load() {
 		return reply.Error
 	}
@@ -275,7 +275,7 @@ func (g *guest) put(reply *api.DirectReply, account quota.Account) *api.Error {
 			own = new(g.memory.For(account))
 		}
 		if !cmp.Or(own, &g.buffered).Grow(queued) {
-			return g.put(&api.DirectReply{Id: reply.Id, Error: noMemory()}, account)
+			return g.put(&api.NativeReply{Id: reply.Id, Error: noMemory()}, account)
 		}
 	} else if !g.buffered.Overdraw(queued) && g.outbox.Bytes() > backlogBytes {
 		// The replies are freed at once, since their sender may be stuck.
@@ -295,16 +295,16 @@ func (g *guest) put(reply *api.DirectReply, account quota.Account) *api.Error {
 	return reply.Error
 }
 
-func (g *guest) holdUntilWritten(memory *quota.Reservation, size int) {
+func (g *session) holdUntilWritten(memory *quota.Reservation, size int) {
 	g.mu.Lock()
 	g.unsent = append(g.unsent, unsentReply{g.queued, size, memory})
 	g.mu.Unlock()
-	g.releaseUnsent(0) // The guest may have left meanwhile.
+	g.releaseUnsent(0) // The session may have left meanwhile.
 }
 
 // shardRequest returns what a client asks of a shard. For a ping, that is nothing.
-func shardRequest(d *api.DirectRequest) (*wire.Request, *api.Error) {
-	req := &wire.Request{CatalogVersion: d.CatalogVersion, TimeoutMs: d.TimeoutMs, Detour: d.Detour}
+func shardRequest(d *api.NativeRequest) (*wire.Request, *api.Error) {
+	req := &wire.Request{CatalogVersion: d.CatalogVersion, TimeoutMs: d.TimeoutMs, Forward: d.Forward}
 	ops := 0
 	if d.Write != nil {
 		req.Op, ops = &wire.Request_Write{Write: d.Write}, ops+1

@@ -14,12 +14,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A draft that grew beyond this is not kept for reuse.
-const keepDraftBytes = 64 << 10
+// A batch that grew beyond this is not kept for reuse.
+const keepBatchBytes = 64 << 10
 
-// port is a lane with its opening to the world. It gathers a turn's
+// endpoint is a lane with its opening to the world. It gathers a turn's
 // envelopes into one frame for each node.
-type port struct {
+type endpoint struct {
 	host   *Host
 	lane   *sched.Lane
 	router *router.Router
@@ -30,35 +30,35 @@ type port struct {
 	serve func(shard uint32, req *shard.Request)
 	other func(from uint32, e *wire.Envelope)
 
-	drafts map[uint32]*draft
-	filled []*draft
-	local  []*wire.Envelope
+	batches map[uint32]*batch
+	filled  []*batch
+	local   []*wire.Envelope
 }
 
-// draft is the frame that a turn is filling for one node.
-type draft struct {
+// batch is the frame that a turn is filling for one node.
+type batch struct {
 	node  uint32
 	frame []byte
 }
 
-func newPort(h *Host, owner sched.Owner) *port {
-	p := &port{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, drafts: map[uint32]*draft{}}
-	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.ports)), h.cfg.Offload, owner)
-	p.router = router.New(p.lane, p, cmp.Or(h.cfg.CourierAbove, router.DefaultCourierAbove))
-	h.ports = append(h.ports, p)
+func newEndpoint(h *Host, owner sched.Owner) *endpoint {
+	p := &endpoint{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, batches: map[uint32]*batch{}}
+	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
+	p.router = router.New(p.lane, p, cmp.Or(h.cfg.ProxyAbove, router.DefaultProxyAbove))
+	h.endpoints = append(h.endpoints, p)
 	return p
 }
 
-func (p *port) View() *topology.View { return p.view }
+func (p *endpoint) View() *topology.View { return p.view }
 
-func (p *port) Peer(node uint32) liveness.Peer {
+func (p *endpoint) Peer(node uint32) liveness.Peer {
 	if node == p.host.cfg.Node {
 		return liveness.Peer{Watched: true, Disk: p.host.cfg.Disk().GetState()}
 	}
 	return p.peers[node]
 }
 
-func (p *port) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
+func (p *endpoint) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
 	wentDown = peer.Down && !p.peers[node].Down
 	if p.peers[node] = peer; !peer.Watched {
 		delete(p.peers, node)
@@ -70,15 +70,15 @@ func (p *port) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *port) Send(node uint32, e *wire.Envelope) {
+func (p *endpoint) Send(node uint32, e *wire.Envelope) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
 	}
-	d := p.drafts[node]
+	d := p.batches[node]
 	if d == nil {
-		d = &draft{node: node}
-		p.drafts[node] = d
+		d = &batch{node: node}
+		p.batches[node] = d
 	}
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
@@ -96,12 +96,12 @@ func appendEnvelope(frame []byte, e *wire.Envelope) []byte {
 	return frame
 }
 
-func (p *port) flush() {
+func (p *endpoint) flush() {
 	for _, d := range p.filled {
 		if d.node != 0 {
 			p.host.cfg.Network.Send(d.node, d.frame)
 		}
-		if d.frame = d.frame[:0]; cap(d.frame) > keepDraftBytes {
+		if d.frame = d.frame[:0]; cap(d.frame) > keepBatchBytes {
 			d.frame = nil
 		}
 	}
@@ -112,9 +112,9 @@ func (p *port) flush() {
 	}
 }
 
-func (p *port) takes(e *wire.Envelope) bool { return p.host.portOf(e) == p }
+func (p *endpoint) takes(e *wire.Envelope) bool { return p.host.endpointOf(e) == p }
 
-func (p *port) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) {
+func (p *endpoint) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) {
 	for _, e := range envelopes {
 		if p.takes(e) && isUrgent(e) == urgent {
 			p.receive(from, e)
@@ -125,10 +125,10 @@ func (p *port) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) 
 	}
 }
 
-func (p *port) receive(from uint32, e *wire.Envelope) {
+func (p *endpoint) receive(from uint32, e *wire.Envelope) {
 	switch {
-	case e.Onward != 0:
-		p.host.keeper.courier.Take(p, from, e)
+	case e.NextHop != 0:
+		p.host.keeper.proxy.Take(p, from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
 	case e.Call != 0:
@@ -138,7 +138,7 @@ func (p *port) receive(from uint32, e *wire.Envelope) {
 	}
 }
 
-func (p *port) take(from uint32, e *wire.Envelope) {
+func (p *endpoint) take(from uint32, e *wire.Envelope) {
 	var req *shard.Request
 	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: cmp.Or(e.Origin, from), Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
 		if e.Call == 0 {

@@ -6,17 +6,17 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// squads is about the square root of the sources that a large index has, which
+// proxyGroups is about the square root of the sources that a large index has, which
 // makes the fewest frames for an index leader and a courier together.
-const squads = 16
+const proxyGroups = 16
 
-// Squad divides the nodes into a few sets, each of which is reached through one courier.
-func Squad(node uint32) int { return int(node % squads) }
+// ProxyGroup divides the nodes into a few sets, each of which is reached through one batching proxy.
+func ProxyGroup(node uint32) int { return int(node % proxyGroups) }
 
-// Couriers returns a node for each squad, or nil unless over `above` nodes are active.
+// Proxies returns a node for each proxy group, or nil unless over `above` nodes are active.
 // They are those that have least else to do. Nodes whose views differ may choose
 // differently, which only spoils the sharing of frames.
-func (v *View) Couriers(above int) []uint32 {
+func (v *View) Proxies(above int) []uint32 {
 	nodes := slices.DeleteFunc(v.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
 	if len(nodes) <= above {
 		return nil
@@ -37,9 +37,9 @@ func (v *View) Couriers(above int) []uint32 {
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b *api.Node) int { return work[a.Id] - work[b.Id] })
-	couriers := make([]uint32, squads)
-	for squad := range couriers {
-		couriers[squad] = nodes[squad%len(nodes)].Id
+	proxies := make([]uint32, proxyGroups)
+	for group := range proxies {
+		proxies[group] = nodes[group%len(nodes)].Id
 	}
-	return couriers
+	return proxies
 }

@@ -44,6 +44,7 @@ machines, and each file says how far to trust its own.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 - [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
 - [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.
+- [hostile-clients](hostile-clients.md): one rule for sharing a node, and what a stranger may cost.
 
 **Testing**
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.

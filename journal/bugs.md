@@ -37,6 +37,11 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A unique index on `profile.email` enforced nothing. A filter on such a name matched nothing, and an update of it left the nested value as it was. | No test had a dot in a field's name, or a map in a checked record. | [Paths](paths.md) in indexes and filters. The update is refused. | `TestAPathFindsAValueHoweverItIsNested`, `TestHTTP`; planted `path-*` |
 | `sort` on a unique index exempted every record that lacked the field. A `where` of null on an indexed field made an index that was always empty. Both were found by reading, after the above. | We tested definitions that are malformed, and none that is well formed and means nothing. | Both are `invalid`. | `TestBadDefinitionsAreNamed` |
 | A record with over 300 KB of bytes could be written by gRPC and exported, and then not imported: its base64 counted against the limit. Found by reading. | The round trips through JSON used small documents, and the tests of the limit used text. | The limit applies to the decoded record. | `TestTheLargestBytesSurviveJSON`, `TestCommands` |
+| A stranger filled a node's memory through gRPC's health service, and held every connection with idle streams. | The limits were counts, each tested alone, and nobody multiplied them. The health service was registered past the door, and a test required that further connections wait. | [Strangers](hostile-clients.md) may send little, briefly, and make way for newcomers. Every service is behind a door. | `TestStrangersMakeWayByAddressAndThenByAge`, `TestGRPCMessagesThatNeverEndHoldOnlyAShare`, `test/hostile` |
+| A revoked key kept its connections, and stalled every node with messages that the loop decoded before it checked rights. | We tested that its requests were refused, and not what refusing them cost. | Its connections are closed. Size and fields are counted before decoding, a poll reads little of one client, and refusals are throttled. | `TestACostlyMessageIsRefusedUndecoded`, `test/hostile` |
+| Queries with forged tokens held all of a shard's places, or all that a node could pass on for HTTP, for a minute after their callers had gone. | A test had one such query wait beside a real one. None had thousands, or hung up. | A confirmed leader refutes the token, a hang-up cancels, and places and memory are shared by account. | `TestATokenFromTheFutureIsRefusedAtOnce`, `TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp`, `TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard` |
+| A `full` page fetched 128 records of 400 KB to return six, and 100 such queries took a 512 MB node to 4 GB. | The test of large pages had 11 rows, and counted only what the index scanned. | A page reserves memory for its checks, and sources send no more than that. | `TestAFullPageFetchesLittleMoreThanItReturns`, `TestLargePagesAreFetchedOneAtATimeAndHoldUpNoSmallOne` |
+| The admin of one table stopped a node with 1,024 shards and an index of as many. | The limit of 4,096 had never been tried, and costs grow as the product. | The catalog refuses what the nodes cannot carry. | `TestASchemaThatTheNodesCannotCarryIsRefused`, `TestTheUsualLayoutsFitSmallNodes` |
 
 ## Found by the simulation
 

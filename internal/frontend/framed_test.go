@@ -33,6 +33,11 @@ func serveClients(t *testing.T) (s *Server, host *heldHost, address string) {
 	s, addresses := listenAndServe(t)
 	host = &heldHost{}
 	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
+	runLoop(t, s)
+	return s, host, addresses[0]
+}
+
+func runLoop(t *testing.T, s *Server) {
 	var loop sync.WaitGroup
 	t.Cleanup(loop.Wait)
 	loop.Go(func() {
@@ -41,7 +46,6 @@ func serveClients(t *testing.T) (s *Server, host *heldHost, address string) {
 			s.Transport.Flush()
 		}
 	})
-	return s, host, addresses[0]
 }
 
 func dialAs(t *testing.T, address string, from byte) fakeClient {

@@ -112,7 +112,7 @@ type Server struct {
 
 // New returns a server that has no backend yet.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, health: health.NewServer(), connections: ingress.NewRegistry(connectionLimits(cfg.MemoryBytes))}
+	s := &Server{Config: cfg, health: health.NewServer(), connections: ingress.NewRegistry(connectionLimits(cfg))}
 	s.throttle.emptyAt = map[quota.Account]time.Time{}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.hasBackend, s.askedPeers = make(chan struct{}), make(chan struct{})

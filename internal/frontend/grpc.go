@@ -61,7 +61,7 @@ func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHan
 		r.calls.Add(1)
 		defer r.calls.Add(-1)
 		memory := reservationOf(entered)
-		reply, err := handler(impl, entered, func(req any) error { return receiveOnly(ctx, memory, req, writes) }, nil)
+		reply, err := handler(impl, entered, func(req any) error { return r.receiveOnly(entered, conn, req, writes) }, nil)
 		var buffer *[]byte
 		if err == nil {
 			buffer, err = grpcutil.Marshal(reply)
@@ -75,19 +75,25 @@ func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHan
 }
 
 // receiveOnly receives a unary call's request, if the caller has room for it.
-func receiveOnly(ctx context.Context, memory *quota.Reservation, req any, writes bool) error {
+func (s *Server) receiveOnly(ctx context.Context, conn *ingress.Conn, req any, writes bool) error {
 	in, err := grpcutil.Next(ctx, maxRequestBytes)
 	switch {
 	case errors.Is(err, io.EOF):
 		return api.Errorf(api.Error_INVALID, "the call has no request")
 	case err != nil:
 		return err
-	case in.Size > maxNativeBytes:
-		return checkSize(in.Size, 0)
-	case !memory.Grow(copies * in.Size):
-		return turnAway(noMemory(), func() bool { return writes && isRetry(in) })
 	}
-	return decode(in, req)
+	refusal := checkSize(in.Size, 0)
+	if refusal == nil && !reservationOf(ctx).Grow(copies*in.Size) {
+		refusal = noMemory()
+	}
+	if refusal == nil {
+		return decode(in, req)
+	}
+	err = turnAway(refusal, func() bool { return writes && isRetry(in) })
+	// The caller may send the message all the same, and the connection would have to read past it.
+	conn.Pause(s.throttle.charge(quota.FromContext(ctx), refusalOf(in.Size), time.Now()))
+	return err
 }
 
 func mayRetry(ctx context.Context) bool {

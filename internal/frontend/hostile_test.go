@@ -15,14 +15,19 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // abandoned returns, for each request that is held, whether its caller has gone.
@@ -75,6 +80,52 @@ func TestEndingAStreamAbandonsItsRequests(t *testing.T) {
 		runtime.GC()
 		return s.Memory.Used() == 0
 	})
+}
+
+// hostOfATable is a heldHost whose node has the one shard of the table "t".
+type hostOfATable struct {
+	heldHost
+	view *topology.View
+}
+
+func (h *hostOfATable) View() *topology.View { return h.view }
+
+func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
+	s, addresses := listenAndServe(t)
+	runLoop(t, s)
+	host := &hostOfATable{view: new(topology.View).Apply(&api.Delta{
+		Cluster: 7, Version: 1, Nodes: []*api.Node{{Id: 1, Address: addresses[0]}},
+		Tables: []*api.Table{{Id: 1, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}}}},
+		Shards: []*api.Shard{{Id: 2, Table: 1, PreferredLeader: 1, Members: []*api.Member{{Node: 1}}}},
+	})}
+	own, err := client.Dial(t.Context(), client.Config{View: host.View, Timeout: time.Hour})
+	must(t, err)
+	defer own.Close()
+	s.Attach(Backend{Host: host, Client: own, Requests: metrics.NewRequests()})
+	conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(grpcutil.Credentials(nil)))
+	must(t, err)
+	defer conn.Close()
+
+	for _, call := range []func(context.Context){
+		func(ctx context.Context) {
+			_, _ = api.NewRecordsClient(conn).Get(ctx, &api.GetRequest{Table: "t", Key: record.Doc{}.With("id", record.Int(1))})
+		},
+		func(ctx context.Context) {
+			body := strings.NewReader(`{"key": {"id": 1}, "timeout_ms": 600000}`)
+			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addresses[1]+"/v1/tables/t/get", body)
+			if reply, err := http.DefaultClient.Do(req); err == nil {
+				_ = reply.Body.Close()
+			}
+		},
+	} {
+		ctx, hangUp := context.WithCancel(t.Context())
+		go call(ctx)
+		eventually(t, "the request", func() bool { return slices.Equal(host.abandoned(), []bool{false}) })
+		hangUp()
+		eventually(t, "it to be abandoned", func() bool { return host.abandoned()[0] })
+		host.answerAll(nil)
+		awaitNothingHeld(t, s)
+	}
 }
 
 // emptyConditions is a query in which every two bytes would be decoded into a struct.
@@ -234,8 +285,25 @@ func TestOnlyTheAccountThatWastesIsMadeToWait(t *testing.T) {
 	if want := int((time.Second + burst) / refusalCost); refusals != want || bucket.charge(2, refusalCost, now) != 0 {
 		t.Errorf("%d refusals in a second, want %d", refusals, want)
 	}
-	bucket.forget(now.Add(time.Second))
+	bucket.tick(now.Add(time.Second))
 	if len(bucket.emptyAt) != 0 {
 		t.Error("idle accounts are kept")
+	}
+}
+
+func TestLargePagesCostSomethingOnlyWhileAnotherKeyUsesTheNode(t *testing.T) {
+	var bucket throttle
+	page := outcome{full: true, page: &api.QueryReply{Records: [][]byte{make([]byte, 2<<20)}}}
+	if bucket.costOf(1, page)+bucket.costOf(loopback, outcome{})+bucket.costOf(1, page) != 0 {
+		t.Error("a key that is alone is held back")
+	}
+	if bucket.costOf(2, outcome{}) != 0 || bucket.costOf(1, page) == 0 {
+		t.Error("it is not the large page that has a cost")
+	}
+	for range sharedTicks {
+		bucket.tick(time.Now())
+	}
+	if bucket.costOf(1, page) != 0 {
+		t.Error("it is still held back after the other has gone")
 	}
 }

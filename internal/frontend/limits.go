@@ -2,9 +2,7 @@ package frontend
 
 import (
 	"context"
-	"maps"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
@@ -39,9 +37,11 @@ const (
 )
 
 // connectionLimits leaves a quarter of the files for the storage, which stops the node if it cannot open one.
-func connectionLimits(memoryBytes int64) ingress.Limits {
-	fit := memory.Connections(memoryBytes) / ingress.ConnBytes
-	limits := ingress.Limits{Admitted: min(max(fit, minConnections), maxConnections), Strangers: min(max(fit/4, minStrangers), maxStrangers)}
+func connectionLimits(cfg Config) ingress.Limits {
+	fit := memory.Connections(cfg.MemoryBytes) / ingress.ConnBytes
+	limits := ingress.Limits{
+		Admitted: min(max(fit, minConnections), maxConnections), Strangers: min(max(fit/4, minStrangers), maxStrangers), Handshakes: cfg.TLS != nil,
+	}
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		most := int(min(files.Cur, 4*maxConnections))
@@ -78,7 +78,7 @@ func (s *Server) Held() (connections, bytes int) { return s.connections.Admitted
 func (s *Server) sweep(ctx context.Context) {
 	every(ctx, sweepInterval, func() {
 		s.connections.CloseInvalid()
-		s.throttle.forget(time.Now())
+		s.throttle.tick(time.Now())
 	})
 }
 
@@ -126,58 +126,4 @@ func lend(conn *ingress.Conn, buffer *[]byte, memory *quota.Reservation) grpcuti
 		dropped.Stop()
 		release(stop)
 	}}
-}
-
-// A request that achieves nothing holds no memory for long, but takes the node's time. So an account
-// may have only so many a second, and so many bytes in them. Whoever sends more is made to wait.
-const (
-	refusalCost = 200 * time.Microsecond
-	pingCost    = 5 * time.Microsecond
-	byteCost    = 100 * time.Nanosecond
-	// An account may be so far ahead before it waits, and waits no longer than maxWait at a time.
-	burst, maxWait = 100 * time.Millisecond, 2 * time.Second
-	// largeLookupBytes is more than any lookup needs. A larger one is served, but throttled as if it were refused.
-	largeLookupBytes = 64 << 10
-)
-
-// wasteOf returns what a request of some size costs its account, given how it ended.
-func wasteOf(size int, write bool, err *api.Error) time.Duration {
-	if code := err.GetCode(); code == api.Error_INVALID || !write && size > largeLookupBytes {
-		return refusalOf(size)
-	}
-	return 0
-}
-
-func refusalOf(size int) time.Duration { return refusalCost + time.Duration(size)*byteCost }
-
-// throttle is a leaky bucket for each account that has lately wasted anything.
-type throttle struct {
-	mu      sync.Mutex
-	emptyAt map[quota.Account]time.Time
-}
-
-// charge returns how long the caller must wait.
-func (t *throttle) charge(account quota.Account, cost time.Duration, now time.Time) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	owed := min(max(t.emptyAt[account].Sub(now), 0)+cost, burst+maxWait)
-	t.emptyAt[account] = now.Add(owed)
-	return max(owed-burst, 0)
-}
-
-func (t *throttle) forget(now time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	maps.DeleteFunc(t.emptyAt, func(_ quota.Account, at time.Time) bool { return at.Before(now) })
-}
-
-// sleep returns early if the context ends.
-func sleep(ctx context.Context, d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

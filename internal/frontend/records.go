@@ -3,7 +3,6 @@ package frontend
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -42,26 +41,25 @@ func forward[Request interface {
 }, Reply message](ctx context.Context, s *Server, right api.Grant_Right,
 	call func(*client.Client, context.Context, Request) (Reply, error), req Request,
 ) (none Reply, _ error) {
-	wait := func(cost time.Duration) {
-		if cost > 0 {
-			sleep(ctx, s.throttle.charge(quota.FromContext(ctx), cost, time.Now()))
-		}
-	}
 	b, _, err := s.authorize(ctx, req.GetTable(), right)
 	if err != nil {
-		wait(refusalOf(req.SizeVT()))
+		s.throttle.delay(ctx, refusalOf(req.SizeVT()))
 		return none, err
 	}
 	reply, err := call(b.Client, ctx, req)
-	refusal, _ := errors.AsType[*api.Error](err)
-	write := right == api.Grant_WRITE
+	o := outcome{size: req.SizeVT(), write: right == api.Grant_WRITE}
+	o.err, _ = errors.AsType[*api.Error](err)
+	if query, ok := any(req).(*api.QueryRequest); ok {
+		o.full, o.page = query.Full, any(reply).(*api.QueryReply)
+	}
+	cost := s.throttle.costOf(quota.FromContext(ctx), o)
 	switch {
 	case err != nil:
-	case write:
+	case o.write:
 		reservationOf(ctx).Overdraw(copies * reply.SizeVT())
 	default:
 		reply, err = reserveReply(ctx, reply)
 	}
-	wait(wasteOf(req.SizeVT(), write, refusal))
+	s.throttle.delay(ctx, cost)
 	return reply, err
 }

@@ -28,6 +28,8 @@ const (
 	smallReplyBytes = 1 << 10
 	// A session with more unsent than this is cut off once its account has used up its overdraft.
 	backlogBytes = 64 << 10
+	// A slow session has slowRequests read, and then waits for slowPause. That is a little more than refusals are allowed.
+	slowRequests, slowPause = 8, time.Millisecond
 )
 
 var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()
@@ -59,6 +61,10 @@ type session struct {
 	inFlight atomic.Int64
 	// waitUntil, unless nil, is when the session may be read again.
 	waitUntil atomic.Pointer[time.Time]
+	// slowUntil, unless nil, is for how long it is read a few requests at a time. A cost that a shard finds
+	// is known late, and at full speed thousands more of the same would be on their way by then.
+	slowUntil  atomic.Pointer[time.Time]
+	slowlyRead int // its reader's
 	// gone cancels its requests, and drops their replies.
 	gone atomic.Bool
 
@@ -77,14 +83,14 @@ type unsentReply struct {
 
 // request is one that the host has.
 type request struct {
-	session   *session
-	id        uint64
-	size      int
-	write     bool
-	account   quota.Account
-	memory    quota.Reservation
-	timer     metrics.Timer
-	cancelled atomic.Bool
+	session     *session
+	id          uint64
+	size        int
+	write, full bool
+	account     quota.Account
+	memory      quota.Reservation
+	timer       metrics.Timer
+	cancelled   atomic.Bool
 }
 
 // welcome readies a session whose caller has been authorized. If it succeeds, the session must leave.
@@ -187,16 +193,16 @@ func (g *session) submit(native *api.NativeRequest, size, fields int) {
 		g.start(native, req, size, fields)
 	case native.Cancel:
 		g.cancel(native.Id)
-		g.waste(pingCost + time.Duration(size)*byteCost)
+		g.charge(pingCost + time.Duration(size)*byteCost)
 	default:
 		g.inFlight.Add(1)
 		g.put(&api.NativeReply{Id: native.Id}, 0)
-		g.waste(pingCost + time.Duration(size)*byteCost)
+		g.charge(pingCost + time.Duration(size)*byteCost)
 	}
 }
 
 func (g *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
-	r := &request{session: g, id: native.Id, size: size, write: native.Write != nil, account: g.account}
+	r := &request{session: g, id: native.Id, size: size, write: native.Write != nil, full: native.Query.GetFull(), account: g.account}
 	if g.gateway {
 		r.account = quota.Account(native.Account)
 	}
@@ -231,7 +237,9 @@ func (r *request) respond(reply *wire.Reply) {
 	}
 	g.mu.Unlock()
 	r.memory.Release()
-	g.waste(wasteOf(r.size, r.write, reply.Error))
+	if g.charge(g.throttle.costOf(r.account, outcome{r.size, r.write, r.full, reply.GetQuery(), reply.Error})) {
+		g.slowUntil.Store(new(time.Now().Add(maxWait + burst)))
+	}
 	r.timer.Stop(g.put(&api.NativeReply{
 		Id: r.id, Error: reply.Error, Write: reply.GetWrite(), Get: reply.GetGet(), Scan: reply.GetScan(), Query: reply.GetQuery(),
 	}, r.account))
@@ -241,25 +249,39 @@ func (r *request) respond(reply *wire.Reply) {
 func (g *session) turnAway(id uint64, size int, err *api.Error) {
 	g.inFlight.Add(1)
 	g.put(&api.NativeReply{Id: id, Error: err}, 0)
-	g.waste(refusalOf(size))
+	g.charge(refusalOf(size))
 }
 
-func (g *session) waste(cost time.Duration) {
+// charge reports whether a cost has made the session wait.
+func (g *session) charge(cost time.Duration) bool {
 	if cost == 0 || g.gateway {
-		return
+		return false
 	}
 	now := time.Now()
-	if wait := g.throttle.charge(g.account, cost, now); wait > 0 {
+	wait := g.throttle.charge(g.account, cost, now)
+	if wait > 0 {
 		g.waitUntil.Store(new(now.Add(wait)))
 	}
+	return wait > 0
 }
 
-// takeWait returns how long the session must now go unread.
+// takeWait precedes the reading of each request, and returns how long the session must now go unread.
 func (g *session) takeWait() time.Duration {
-	if g.waitUntil.Load() == nil {
+	if g.waitUntil.Load() != nil {
+		return time.Until(*g.waitUntil.Swap(nil))
+	}
+	until := g.slowUntil.Load()
+	if until == nil {
 		return 0
 	}
-	return time.Until(*g.waitUntil.Swap(nil))
+	if time.Now().After(*until) {
+		g.slowUntil.CompareAndSwap(until, nil)
+	}
+	g.slowlyRead++
+	if g.slowlyRead%slowRequests == 0 {
+		return slowPause
+	}
+	return 0
 }
 
 // put serializes a reply straight into the next batch, and returns the error that the client is told.

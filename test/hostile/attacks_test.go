@@ -71,7 +71,6 @@ var attacks = []attack{
 		_, secret := c.key("orders", api.Grant_READ)
 		query := &api.QueryRequest{Match: record.Doc{}.With("merchant", record.Int(shopMerchant)), Tokens: []string{c.forgedToken()}}
 		message, _ := (&api.NativeRequest{Shard: c.merchantShard(), TimeoutMs: 60_000, Query: query}).MarshalVT()
-		// Only the shard's leader is of any use to attack, and the others only send the attacker there.
 		leader := c.leaderOf(c.merchantShard())
 		repeat(1, func(ctx context.Context, _ local.Node) {
 			c.flood(ctx, leader, secret, bytes.Repeat(frame(message), 100))

@@ -139,6 +139,8 @@ func (c *target) during(a attack, f func()) {
 	a.begin(c, func(times int, act func(ctx context.Context, node local.Node)) {
 		for i := range times {
 			attackers.Go(func() {
+				// Hundreds of handshakes at one instant would hold up the shop in this process, whatever the nodes do.
+				time.Sleep(time.Duration(i) * time.Millisecond)
 				for ctx.Err() == nil {
 					act(ctx, c.Nodes()[i%len(c.Nodes())])
 				}

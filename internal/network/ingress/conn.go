@@ -4,6 +4,9 @@ import (
 	"container/list"
 	"context"
 	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
@@ -11,7 +14,6 @@ import (
 
 // Conn is a connection that somebody else has made.
 type Conn struct {
-	// Conn is the socket. Whoever reads it directly must bound what a stranger sends, and stop when Life ends.
 	net.Conn
 	// Life ends when the connection is closed.
 	Life context.Context
@@ -19,10 +21,15 @@ type Conn struct {
 	Address quota.Account
 
 	listener *Listener
+	origin   *origin
 	end      context.CancelFunc
 	// known is closed once the connection is no longer a stranger's, and account is set.
 	known   chan struct{}
 	account quota.Account
+	// resumeAt, unless nil, is when Read may go on.
+	resumeAt atomic.Pointer[time.Time]
+	// endTurn, unless nil, ends the stranger's turn.
+	endTurn atomic.Pointer[func()]
 
 	// These are under the registry's lock.
 	stranger *list.Element // nil once it is none
@@ -74,6 +81,7 @@ func (c *Conn) AdmitNode() {
 }
 
 func (c *Conn) becomeKnown(account quota.Account) {
+	c.yield()
 	c.leaveStrangers()
 	c.account = account
 	close(c.known)
@@ -114,9 +122,16 @@ func (c *Conn) weigh(bytes int) (room int) {
 // Read waits once a stranger has sent all that it may. A first call with a large
 // body may be that far ahead of the goroutine that authenticates it.
 func (c *Conn) Read(into []byte) (int, error) {
+	if at := c.resumeAt.Swap(nil); at != nil {
+		select {
+		case <-time.After(time.Until(*at)):
+		case <-c.Life.Done():
+		}
+	}
 	if !c.Stranger() {
 		return c.Conn.Read(into)
 	}
+	c.yield()
 	// Half is left for Spend, so that such a caller is not cut off for its first few calls.
 	room := c.weigh(0) - StrangerBytes/2
 	if room <= 0 {
@@ -128,11 +143,44 @@ func (c *Conn) Read(into []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(into[:min(len(into), room)])
 	c.weigh(n)
+	if n > 0 && c.listener.registry.limits.Handshakes {
+		c.awaitTurn()
+	}
 	return n, err
+}
+
+// awaitTurn has an address's strangers work on what they have read one at a time, so that a crowd of
+// handshakes takes one core and not all. A turn lasts until the next Read, or for maxTurn.
+func (c *Conn) awaitTurn() {
+	turn := c.origin.turn
+	select {
+	case turn <- struct{}{}:
+	case <-c.known:
+		return
+	case <-c.Life.Done():
+		return
+	}
+	end := sync.OnceFunc(func() { <-turn })
+	c.endTurn.Store(&end)
+	time.AfterFunc(maxTurn, end)
+}
+
+func (c *Conn) yield() {
+	if end := c.endTurn.Swap(nil); end != nil {
+		(*end)()
+	}
+}
+
+// Pause keeps Read from going on for a while.
+func (c *Conn) Pause(d time.Duration) {
+	if d > 0 {
+		c.resumeAt.Store(new(time.Now().Add(d)))
+	}
 }
 
 // Close may be called more than once.
 func (c *Conn) Close() error {
+	c.yield()
 	r := c.listener.registry
 	r.mu.Lock()
 	c.leaveStrangers()
@@ -145,6 +193,18 @@ func (c *Conn) Close() error {
 	err := c.Conn.Close()
 	c.end()
 	return err
+}
+
+// Socket is for a poller, which closes the socket once it has a copy of its own. That leaves the
+// connection counted, so the poller's owner must stop when Life ends, and then Close the connection.
+func (c *Conn) Socket() net.Conn { return socket{c} }
+
+type socket struct{ *Conn }
+
+func (s socket) Close() error { return s.Conn.Conn.Close() }
+
+func (s socket) SyscallConn() (syscall.RawConn, error) {
+	return s.Conn.Conn.(syscall.Conn).SyscallConn()
 }
 
 // RemoteAddr returns an address by which Of finds the connection.

@@ -15,7 +15,6 @@ import (
 	"maps"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +28,8 @@ const (
 	StrangerBytes = 256 << 10
 	// ConnBytes is about what an idle connection takes, with its buffers and goroutines.
 	ConnBytes = 32 << 10
+	// maxTurn is longer than a handshake takes to compute.
+	maxTurn = 2 * time.Millisecond
 )
 
 // Limits bound a node's connections.
@@ -37,6 +38,8 @@ type Limits struct {
 	Admitted int
 	// Strangers is for each listener. One counts as more by what it has sent.
 	Strangers int
+	// Handshakes says that strangers cost a TLS handshake, for which those from one address then take turns.
+	Handshakes bool
 }
 
 // Registry is all of a node's incoming connections.
@@ -77,12 +80,19 @@ type Listener struct {
 
 	strangers list.List // of *Conn, oldest first
 	weight    int
-	weights   map[quota.Account]int // by address; has no zeros
+	origins   map[quota.Account]*origin // by address
+}
+
+// origin is the strangers from one address.
+type origin struct {
+	weight int
+	// turn is held by the one who is being worked for.
+	turn chan struct{}
 }
 
 // Listen takes over a TCP listener.
 func (r *Registry) Listen(l net.Listener) *Listener {
-	return &Listener{Listener: l, registry: r, weights: map[quota.Account]int{}}
+	return &Listener{Listener: l, registry: r, origins: map[quota.Account]*origin{}}
 }
 
 // Accept returns a *Conn.
@@ -96,28 +106,35 @@ func (l *Listener) Accept() (net.Conn, error) {
 	c.Address = quota.OfAddress(from.Addr())
 	c.Life, c.end = context.WithCancel(context.Background())
 	l.registry.mu.Lock()
-	c.stranger = l.strangers.PushBack(c)
+	if l.origins[c.Address] == nil {
+		l.origins[c.Address] = &origin{turn: make(chan struct{}, 1)}
+	}
+	c.stranger, c.origin = l.strangers.PushBack(c), l.origins[c.Address]
+	l.addWeight(c, ConnBytes)
 	c.timeout = time.AfterFunc(StrangerTimeout, func() { _ = c.Close() })
 	l.registry.mu.Unlock()
-	c.weigh(ConnBytes)
+	c.weigh(0)
 	return c, nil
 }
 
 func (l *Listener) addWeight(c *Conn, bytes int) {
 	c.weight += bytes
 	l.weight += bytes
-	l.weights[c.Address] += bytes
-	if l.weights[c.Address] == 0 {
-		delete(l.weights, c.Address)
+	c.origin.weight += bytes
+	if c.origin.weight == 0 {
+		delete(l.origins, c.Address)
 	}
 }
 
 // evict takes strangers out until the rest fit, and returns them to be closed.
 func (l *Listener) evict() (evicted []*Conn) {
 	for l.weight > l.registry.limits.Strangers*ConnBytes {
-		heaviest := slices.Max(slices.Collect(maps.Values(l.weights)))
+		heaviest := 0
+		for _, o := range l.origins {
+			heaviest = max(heaviest, o.weight)
+		}
 		oldest := l.strangers.Front()
-		for l.weights[oldest.Value.(*Conn).Address] != heaviest {
+		for oldest.Value.(*Conn).origin.weight != heaviest {
 			oldest = oldest.Next()
 		}
 		c := oldest.Value.(*Conn)

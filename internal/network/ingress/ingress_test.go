@@ -62,7 +62,7 @@ func TestStrangersMakeWayByAddressAndThenByAge(t *testing.T) {
 func TestAStrangerIsReadSoFarAndKeptSoLong(t *testing.T) {
 	for _, admit := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			c, caller := connect(NewRegistry(Limits{Admitted: 8, Strangers: 64}).Listen(&pipes{}), 1)
+			c, caller := connect(NewRegistry(Limits{Admitted: 8, Strangers: 64, Handshakes: true}).Listen(&pipes{}), 1)
 			const size = 4 * StrangerBytes
 			go func() {
 				_, _ = caller.Write(make([]byte, size))

@@ -166,7 +166,7 @@ func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) e
 
 // add takes a copy of the socket, and closes the one that the runtime watches.
 func (p *Poller) add(c *Conn, read func() error) error {
-	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+	raw, err := c.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}

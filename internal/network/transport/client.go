@@ -29,7 +29,7 @@ type ClientConn struct {
 }
 
 func (t *Transport) acceptClient(in *ingress.Conn, serving *tls.Config, serve func(*ClientConn)) {
-	conn, state, err := framed.Accept(in.Life, in.Conn, serving)
+	conn, state, err := framed.Accept(in.Life, in.Socket(), serving)
 	if err != nil {
 		t.refused(in.RemoteAddr(), err)
 		return

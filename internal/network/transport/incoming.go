@@ -16,7 +16,7 @@ import (
 func (t *Transport) servePeer(in *ingress.Conn, serving *tls.Config) (err error) {
 	life, hangUp := context.WithCancelCause(in.Life)
 	defer func() { hangUp(err) }()
-	conn, state, err := framed.Accept(life, in.Conn, serving)
+	conn, state, err := framed.Accept(life, in.Socket(), serving)
 	if err == nil && serving != nil && certs.RoleOf(state) != certs.Node {
 		err = &certs.RefusedError{Certificate: certs.Shown(state), Why: "is not a node's"}
 	}

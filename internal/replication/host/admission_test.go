@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -162,5 +163,18 @@ func TestABulkLoadMayQueueForLonger(t *testing.T) {
 		}
 		c.now += shard.TickInterval
 		c.admission.tick(c.now, 2*defaultShedAfter)
+	}
+}
+
+func TestAnOverloadedLaneRefusesOnlyTheAccountsThatLoadIt(t *testing.T) {
+	c := newCrowd(t)
+	c.host.cfg.Memory = quota.NewPool(1 << 20)
+	for account, held := range map[quota.Account]int{1: 100_000, 2: 1000} {
+		new(c.host.cfg.Memory.For(account)).Grow(held)
+	}
+	c.offer(100, 100, always(time.Second))
+	heavy, light := c.admit(&wire.Request{Account: 1, Op: write.Op}), c.admit(&wire.Request{Account: 2, Op: write.Op})
+	if heavy == nil || light != nil {
+		t.Errorf("the heavy account got %v, and the light one %v", heavy, light)
 	}
 }

@@ -26,6 +26,7 @@ type leader struct {
 	// The pages with tokens that are waiting for checks.
 	readings  []*reading
 	spareRows []entry // see recycle
+	large     largePages
 	// Requests that came before the definition.
 	early []*shard.Request
 	// A command that this leader proposes once is on its way, or applied.

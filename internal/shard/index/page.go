@@ -72,6 +72,7 @@ type reading struct {
 	lag      lag
 	checking int // calls under way
 	checked  bool
+	checks   int // rows in the last round
 	spare    int // rows taken in the last round beyond those that the page lacked
 	// Entries that came into the part already read, while checks were under way.
 	arrivals []entry
@@ -160,7 +161,7 @@ func (r *reading) round(want int) {
 	if !r.req.Reserve(r.term.Rand(), held+size+len(doubtful)*r.recordBytes) {
 		return
 	}
-	r.checking = 1
+	r.checking, r.checks = 1, len(doubtful)
 	for len(doubtful) > 0 {
 		source := r.sourceOf(doubtful[0].recordKey())
 		var keys [][]byte
@@ -206,7 +207,7 @@ func (r *reading) checkEnded() {
 		return
 	}
 	if r.needed > 0 {
-		r.startReading(r.req, r.plan, max(r.needed, 2*r.recordBytes), r.done)
+		r.readAgain(largePage{r.req, r.plan, max(r.needed, 2*r.recordBytes), r.done}, r.checks)
 		return
 	}
 	if r.checked {

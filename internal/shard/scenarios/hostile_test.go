@@ -64,3 +64,25 @@ func TestAFullPageFetchesLittleMoreThanItReturns(t *testing.T) {
 	page.shows(words("0 1 2 3 4 5")...)
 	s.expect(fetched < 3<<20, "%d bytes were fetched for one page", fetched)
 }
+
+func TestLargePagesAreFetchedOneAtATimeAndHoldUpNoSmallOne(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	for i := range 8 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"body":%q`, i, strings.Repeat("x", 390_000)).succeedsAtOnce()
+	}
+	s.Run(time.Second)
+	held := s.Hold(func(step *shardtest.Step) bool {
+		return step.Kind == shardtest.Answer && len(step.Reply.GetRead().GetRecords()) > 0
+	})
+	var pages []*call
+	for range 10 {
+		pages = append(pages, orders.query(&api.QueryRequest{Full: true}))
+	}
+	orders.list().succeedsAtOnce()
+	s.expect(held.Count() > 0 && held.Count() <= len(s.table.Ranges), "%d answers are on their way", held.Count())
+	held.Release()
+	for _, page := range pages {
+		page.shows(words("0 1 2 3 4 5")...)
+	}
+}

@@ -9,6 +9,7 @@ package quota
 
 import (
 	"context"
+	"math"
 	"net/netip"
 	"sync"
 
@@ -30,6 +31,9 @@ type Account uint64
 
 // OfKey returns the account of the API key with an id. It is the same on every node.
 func OfKey(id uint32) Account { return Account(id) }
+
+// IsKey reports whether the account is an API key's.
+func (a Account) IsKey() bool { return a != 0 && a <= math.MaxUint32 }
 
 // OfAddress returns the account of callers at an address. One machine has a whole /64 of IPv6.
 func OfAddress(address netip.Addr) Account {

@@ -1,0 +1,109 @@
+package frontend
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+)
+
+// Some requests hold no memory for long, but take the node's time: those that achieve nothing, and
+// very large pages. Each has a cost in time, of which an account may run up a second in every
+// second. Beyond that, whoever sent it is made to wait. An ordinary request costs nothing.
+const (
+	refusalCost = 200 * time.Microsecond
+	pingCost    = 5 * time.Microsecond
+	byteCost    = 100 * time.Nanosecond
+	// pageByteCost is charged only while more than one key uses the node. Alone, a key may have all of it.
+	pageByteCost = 20 * time.Nanosecond
+	// largeBytes is more than a lookup needs, or an ordinary page has.
+	largeBytes = 256 << 10
+
+	// An account may be so far ahead before it waits, and waits no longer than maxWait at a time.
+	burst, maxWait = 20 * time.Millisecond, 2 * time.Second
+	// No wait is longer than so many times its own cost, so one bad client of an account does not stop the others at each ping.
+	maxWaitFactor = 500
+	// sharedTicks is for how many sweeps a node counts as shared after one key's request has followed another's.
+	sharedTicks = 4
+)
+
+func refusalOf(size int) time.Duration { return refusalCost + time.Duration(size)*byteCost }
+
+// throttle is a leaky bucket for each account that has lately had a cost.
+type throttle struct {
+	lastKey atomic.Uint64
+	shared  atomic.Int32 // ticks left
+
+	mu      sync.Mutex
+	emptyAt map[quota.Account]time.Time
+}
+
+// outcome is what a request's cost depends on.
+type outcome struct {
+	size  int
+	write bool
+	// full marks a query for whole records, which may be refused after most of its work.
+	full bool
+	page *api.QueryReply
+	err  *api.Error
+}
+
+// costOf is told of every request that has been to its shard.
+func (t *throttle) costOf(account quota.Account, o outcome) time.Duration {
+	if account.IsKey() && t.lastKey.Load() != uint64(account) && t.lastKey.Swap(uint64(account)) != 0 {
+		t.shared.Store(sharedTicks)
+	}
+	switch code := o.err.GetCode(); {
+	case code == api.Error_INVALID, !o.write && o.size > largeBytes:
+		return refusalOf(o.size)
+	case t.shared.Load() <= 0:
+		return 0
+	case o.full && code == api.Error_OVERLOADED:
+		return largeBytes * pageByteCost
+	}
+	size := 0
+	for _, row := range o.page.GetRecords() {
+		size += len(row)
+	}
+	return time.Duration(max(size-largeBytes, 0)) * pageByteCost
+}
+
+// charge returns how long the caller must wait.
+func (t *throttle) charge(account quota.Account, cost time.Duration, now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	owed := min(max(t.emptyAt[account].Sub(now), 0)+cost, burst+maxWait)
+	t.emptyAt[account] = now.Add(owed)
+	return min(max(owed-burst, 0), maxWaitFactor*cost)
+}
+
+// delay makes an HTTP or gRPC call wait for a cost.
+func (t *throttle) delay(ctx context.Context, cost time.Duration) {
+	if cost > 0 {
+		sleep(ctx, t.charge(quota.FromContext(ctx), cost, time.Now()))
+	}
+}
+
+func (t *throttle) tick(now time.Time) {
+	if t.shared.Load() > 0 {
+		t.shared.Add(-1)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.emptyAt, func(_ quota.Account, at time.Time) bool { return at.Before(now) })
+}
+
+// sleep returns early if the context ends.
+func sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -27,7 +27,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
-	"github.com/ledgerline/ledgerline/record"
+	document "github.com/ledgerline/ledgerline/record"
 )
 
 // abandoned returns, for each request that is held, whether its caller has gone.
@@ -108,7 +108,7 @@ func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
 
 	for _, call := range []func(context.Context){
 		func(ctx context.Context) {
-			_, _ = api.NewRecordsClient(conn).Get(ctx, &api.GetRequest{Table: "t", Key: record.Doc{}.With("id", record.Int(1))})
+			_, _ = api.NewRecordsClient(conn).Get(ctx, &api.GetRequest{Table: "t", Key: document.Doc{}.With("id", document.Int(1))})
 		},
 		func(ctx context.Context) {
 			body := strings.NewReader(`{"key": {"id": 1}, "timeout_ms": 600000}`)

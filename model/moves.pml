@@ -204,7 +204,7 @@ active proctype forgetful() {
   od
 }
 
-active proctype story() {
+active proctype scenario() {
   byte me;
   atomic {
     select(me : 0 .. N - 1); votes(me, 0);

@@ -66,9 +66,9 @@ func (NoReader) Read(*Request) bool { return false }
 // Leader serves a shard for one term.
 type Leader interface {
 	Serve(*Request)
-	// Foresee returns the reads that serving a request would make of the engine, or
+	// Prefetch returns the reads that serving a request would make of the engine, or
 	// nil. The host may run them on another goroutine first. It is only a hint.
-	Foresee(*Request) func(kv.Reader)
+	Prefetch(*Request) func(kv.Reader)
 	Tick()
 	// Report fills in the machine's part.
 	Report(*wire.Report)

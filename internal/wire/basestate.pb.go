@@ -25,7 +25,7 @@ const (
 type Commit_Op int32
 
 const (
-	// The record stays as it is. The effects only release intents.
+	// The record stays as it is. The mutations only release intents.
 	Commit_ABORT   Commit_Op = 0
 	Commit_CREATE  Commit_Op = 1
 	Commit_REPLACE Commit_Op = 2
@@ -181,13 +181,13 @@ type Commit struct {
 	// The attempt's term must be that of the Raft entry.
 	Attempt *Attempt `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The sequence of the oldest attempt that is still undecided after this one.
-	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
-	// The definitions that the effects were worked out by.
-	TableVersion uint64    `protobuf:"varint,4,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
-	Key          []byte    `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Record       []byte    `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
-	Widths       []*Width  `protobuf:"bytes,7,rep,name=widths,proto3" json:"widths,omitempty"`
-	Effects      []*Effect `protobuf:"bytes,8,rep,name=effects,proto3" json:"effects,omitempty"`
+	Resolved uint64 `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// The definitions that the mutations were worked out by.
+	TableVersion uint64      `protobuf:"varint,4,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	Key          []byte      `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Record       []byte      `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
+	Widths       []*Width    `protobuf:"bytes,7,rep,name=widths,proto3" json:"widths,omitempty"`
+	Mutations    []*Mutation `protobuf:"bytes,8,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Where to keep the result, if anywhere.
 	Request      []byte     `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	ReturnRecord bool       `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
@@ -245,9 +245,9 @@ func (x *Commit) GetAttempt() *Attempt {
 	return nil
 }
 
-func (x *Commit) GetFloor() uint64 {
+func (x *Commit) GetResolved() uint64 {
 	if x != nil {
-		return x.Floor
+		return x.Resolved
 	}
 	return 0
 }
@@ -280,9 +280,9 @@ func (x *Commit) GetWidths() []*Width {
 	return nil
 }
 
-func (x *Commit) GetEffects() []*Effect {
+func (x *Commit) GetMutations() []*Mutation {
 	if x != nil {
-		return x.Effects
+		return x.Mutations
 	}
 	return nil
 }
@@ -444,8 +444,8 @@ func (x *Width) GetWidth() uint32 {
 	return 0
 }
 
-// Result is what is kept under a request id.
-type Result struct {
+// IdempotencyRecord is the result of a write, as it is kept under a request id.
+type IdempotencyRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
@@ -455,20 +455,20 @@ type Result struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Result) Reset() {
-	*x = Result{}
+func (x *IdempotencyRecord) Reset() {
+	*x = IdempotencyRecord{}
 	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Result) String() string {
+func (x *IdempotencyRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Result) ProtoMessage() {}
+func (*IdempotencyRecord) ProtoMessage() {}
 
-func (x *Result) ProtoReflect() protoreflect.Message {
+func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -480,33 +480,33 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Result.ProtoReflect.Descriptor instead.
-func (*Result) Descriptor() ([]byte, []int) {
+// Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
+func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Result) GetVersion() uint64 {
+func (x *IdempotencyRecord) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Result) GetRecord() []byte {
+func (x *IdempotencyRecord) GetRecord() []byte {
 	if x != nil {
 		return x.Record
 	}
 	return nil
 }
 
-func (x *Result) GetRefusal() *api.Error {
+func (x *IdempotencyRecord) GetRefusal() *api.Error {
 	if x != nil {
 		return x.Refusal
 	}
 	return nil
 }
 
-func (x *Result) GetFingerprint() uint64 {
+func (x *IdempotencyRecord) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
@@ -516,7 +516,7 @@ func (x *Result) GetFingerprint() uint64 {
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Result        *IdempotencyRecord     `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,7 +558,7 @@ func (x *Tombstone) GetRequest() []byte {
 	return nil
 }
 
-func (x *Tombstone) GetResult() *Result {
+func (x *Tombstone) GetResult() *IdempotencyRecord {
 	if x != nil {
 		return x.Result
 	}
@@ -705,28 +705,28 @@ func (x *Tombstones) GetDropped() []*TimeSpan {
 	return nil
 }
 
-// Run is consecutive changes of the change log, as their effects.
-type Run struct {
+// ChangeBatch is consecutive changes of the change log, as their mutations.
+type ChangeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Effects       []*Effect              `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`
+	Mutations     []*Mutation            `protobuf:"bytes,1,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Run) Reset() {
-	*x = Run{}
+func (x *ChangeBatch) Reset() {
+	*x = ChangeBatch{}
 	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Run) String() string {
+func (x *ChangeBatch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Run) ProtoMessage() {}
+func (*ChangeBatch) ProtoMessage() {}
 
-func (x *Run) ProtoReflect() protoreflect.Message {
+func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -738,14 +738,14 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Run.ProtoReflect.Descriptor instead.
-func (*Run) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
+func (*ChangeBatch) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Run) GetEffects() []*Effect {
+func (x *ChangeBatch) GetMutations() []*Mutation {
 	if x != nil {
-		return x.Effects
+		return x.Mutations
 	}
 	return nil
 }
@@ -845,7 +845,7 @@ type Epoch struct {
 	Minutes uint32                 `protobuf:"varint,2,opt,name=minutes,proto3" json:"minutes,omitempty"`
 	// The greatest request that it holds.
 	LastRequest []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
-	Results     uint64 `protobuf:"varint,4,opt,name=results,proto3" json:"results,omitempty"`
+	Records     uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The timestamps that expire with it.
 	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -903,9 +903,9 @@ func (x *Epoch) GetLastRequest() []byte {
 	return nil
 }
 
-func (x *Epoch) GetResults() uint64 {
+func (x *Epoch) GetRecords() uint64 {
 	if x != nil {
-		return x.Results
+		return x.Records
 	}
 	return 0
 }
@@ -918,11 +918,11 @@ func (x *Epoch) GetSpans() []*TimeSpan {
 }
 
 type BaseState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Lsn   uint64                 `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
-	Floor *Attempt               `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	Rows  uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	Scans []*Scan                `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Lsn      uint64                 `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Resolved *Attempt               `protobuf:"bytes,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Rows     uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Scans    []*Scan                `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
 	// The change log holds the changes in (trimmed, lsn], and these bytes of all that were logged.
 	Trimmed  uint64 `protobuf:"varint,5,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	LogStart uint64 `protobuf:"varint,6,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
@@ -977,9 +977,9 @@ func (x *BaseState) GetLsn() uint64 {
 	return 0
 }
 
-func (x *BaseState) GetFloor() *Attempt {
+func (x *BaseState) GetResolved() *Attempt {
 	if x != nil {
-		return x.Floor
+		return x.Resolved
 	}
 	return nil
 }
@@ -1067,16 +1067,16 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x03age\x18\x05 \x01(\bR\x03age\x128\n" +
 	"\ttombstone\x18\n" +
 	" \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12'\n" +
-	"\x0fdrop_tombstones\x18\v \x01(\bR\x0edropTombstones\"\xaa\x04\n" +
+	"\x0fdrop_tombstones\x18\v \x01(\bR\x0edropTombstones\"\xb6\x04\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
-	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12#\n" +
+	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
+	"\bresolved\x18\x03 \x01(\x04R\bresolved\x12#\n" +
 	"\rtable_version\x18\x04 \x01(\x04R\ftableVersion\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x16\n" +
 	"\x06record\x18\x06 \x01(\fR\x06record\x12.\n" +
-	"\x06widths\x18\a \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\x121\n" +
-	"\aeffects\x18\b \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\x12\x18\n" +
+	"\x06widths\x18\a \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\x127\n" +
+	"\tmutations\x18\b \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\x12\x18\n" +
 	"\arequest\x18\t \x01(\fR\arequest\x12#\n" +
 	"\rreturn_record\x18\n" +
 	" \x01(\bR\freturnRecord\x12.\n" +
@@ -1097,15 +1097,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06widths\x18\x03 \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\"3\n" +
 	"\x05Width\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"\x8c\x01\n" +
-	"\x06Result\x12\x18\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\x97\x01\n" +
+	"\x11IdempotencyRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"V\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"a\n" +
 	"\tTombstone\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\x12/\n" +
-	"\x06result\x18\x02 \x01(\v2\x17.ledgerline.wire.ResultR\x06result\"4\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12:\n" +
+	"\x06result\x18\x02 \x01(\v2\".ledgerline.wire.IdempotencyRecordR\x06result\"4\n" +
 	"\bTimeSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\x93\x02\n" +
@@ -1118,9 +1118,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"since_drop\x18\x03 \x01(\x04R\tsinceDrop\x12;\n" +
 	"\fnext_to_drop\x18\x04 \x03(\v2\x19.ledgerline.wire.TimeSpanR\n" +
 	"nextToDrop\x123\n" +
-	"\adropped\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\adropped\"8\n" +
-	"\x03Run\x121\n" +
-	"\aeffects\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\"\xb0\x01\n" +
+	"\adropped\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\adropped\"F\n" +
+	"\vChangeBatch\x127\n" +
+	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xb0\x01\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
@@ -1132,11 +1132,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
-	"\aresults\x18\x04 \x01(\x04R\aresults\x12/\n" +
-	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"\xb1\x03\n" +
+	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
+	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"\xb7\x03\n" +
 	"\tBaseState\x12\x10\n" +
-	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x12.\n" +
-	"\x05floor\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\x05floor\x12\x12\n" +
+	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x124\n" +
+	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12+\n" +
 	"\x05scans\x18\x04 \x03(\v2\x15.ledgerline.wire.ScanR\x05scans\x12\x18\n" +
 	"\atrimmed\x18\x05 \x01(\x04R\atrimmed\x12\x1b\n" +
@@ -1165,24 +1165,24 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_basestate_proto_goTypes = []any{
-	(Commit_Op)(0),          // 0: ledgerline.wire.Commit.Op
-	(*BaseCommand)(nil),     // 1: ledgerline.wire.BaseCommand
-	(*Commit)(nil),          // 2: ledgerline.wire.Commit
-	(*Stored)(nil),          // 3: ledgerline.wire.Stored
-	(*Width)(nil),           // 4: ledgerline.wire.Width
-	(*Result)(nil),          // 5: ledgerline.wire.Result
-	(*Tombstone)(nil),       // 6: ledgerline.wire.Tombstone
-	(*TimeSpan)(nil),        // 7: ledgerline.wire.TimeSpan
-	(*Tombstones)(nil),      // 8: ledgerline.wire.Tombstones
-	(*Run)(nil),             // 9: ledgerline.wire.Run
-	(*Scan)(nil),            // 10: ledgerline.wire.Scan
-	(*Epoch)(nil),           // 11: ledgerline.wire.Epoch
-	(*BaseState)(nil),       // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),       // 13: ledgerline.v1.Table
-	(*Attempt)(nil),         // 14: ledgerline.wire.Attempt
-	(*Effect)(nil),          // 15: ledgerline.wire.Effect
-	(*api.Error)(nil),       // 16: ledgerline.v1.Error
-	(*api.Unindexable)(nil), // 17: ledgerline.v1.Unindexable
+	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
+	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
+	(*Commit)(nil),            // 2: ledgerline.wire.Commit
+	(*Stored)(nil),            // 3: ledgerline.wire.Stored
+	(*Width)(nil),             // 4: ledgerline.wire.Width
+	(*IdempotencyRecord)(nil), // 5: ledgerline.wire.IdempotencyRecord
+	(*Tombstone)(nil),         // 6: ledgerline.wire.Tombstone
+	(*TimeSpan)(nil),          // 7: ledgerline.wire.TimeSpan
+	(*Tombstones)(nil),        // 8: ledgerline.wire.Tombstones
+	(*ChangeBatch)(nil),       // 9: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 10: ledgerline.wire.Scan
+	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
+	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 13: ledgerline.v1.Table
+	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 16: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -1192,18 +1192,18 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	0,  // 4: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
 	14, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	4,  // 6: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 7: ledgerline.wire.Commit.effects:type_name -> ledgerline.wire.Effect
+	15, // 7: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
 	16, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	4,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.Result.refusal:type_name -> ledgerline.v1.Error
-	5,  // 11: ledgerline.wire.Tombstone.result:type_name -> ledgerline.wire.Result
+	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	5,  // 11: ledgerline.wire.Tombstone.result:type_name -> ledgerline.wire.IdempotencyRecord
 	7,  // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
 	7,  // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
 	7,  // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
-	15, // 15: ledgerline.wire.Run.effects:type_name -> ledgerline.wire.Effect
+	15, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
 	17, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
 	7,  // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 18: ledgerline.wire.BaseState.floor:type_name -> ledgerline.wire.Attempt
+	14, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
 	10, // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
 	11, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
 	7,  // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan

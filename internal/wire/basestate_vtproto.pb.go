@@ -57,7 +57,7 @@ func (m *Commit) CloneVT() *Commit {
 	r := new(Commit)
 	r.Op = m.Op
 	r.Attempt = m.Attempt.CloneVT()
-	r.Floor = m.Floor
+	r.Resolved = m.Resolved
 	r.TableVersion = m.TableVersion
 	r.ReturnRecord = m.ReturnRecord
 	r.Fingerprint = m.Fingerprint
@@ -80,12 +80,12 @@ func (m *Commit) CloneVT() *Commit {
 		}
 		r.Widths = tmpContainer
 	}
-	if rhs := m.Effects; rhs != nil {
-		tmpContainer := make([]*Effect, len(rhs))
+	if rhs := m.Mutations; rhs != nil {
+		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Effects = tmpContainer
+		r.Mutations = tmpContainer
 	}
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -157,11 +157,11 @@ func (m *Width) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Result) CloneVT() *Result {
+func (m *IdempotencyRecord) CloneVT() *IdempotencyRecord {
 	if m == nil {
-		return (*Result)(nil)
+		return (*IdempotencyRecord)(nil)
 	}
-	r := new(Result)
+	r := new(IdempotencyRecord)
 	r.Version = m.Version
 	r.Fingerprint = m.Fingerprint
 	if rhs := m.Record; rhs != nil {
@@ -183,7 +183,7 @@ func (m *Result) CloneVT() *Result {
 	return r
 }
 
-func (m *Result) CloneMessageVT() proto.Message {
+func (m *IdempotencyRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -271,17 +271,17 @@ func (m *Tombstones) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Run) CloneVT() *Run {
+func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	if m == nil {
-		return (*Run)(nil)
+		return (*ChangeBatch)(nil)
 	}
-	r := new(Run)
-	if rhs := m.Effects; rhs != nil {
-		tmpContainer := make([]*Effect, len(rhs))
+	r := new(ChangeBatch)
+	if rhs := m.Mutations; rhs != nil {
+		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Effects = tmpContainer
+		r.Mutations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -290,7 +290,7 @@ func (m *Run) CloneVT() *Run {
 	return r
 }
 
-func (m *Run) CloneMessageVT() proto.Message {
+func (m *ChangeBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -337,7 +337,7 @@ func (m *Epoch) CloneVT() *Epoch {
 	r := new(Epoch)
 	r.Number = m.Number
 	r.Minutes = m.Minutes
-	r.Results = m.Results
+	r.Records = m.Records
 	if rhs := m.LastRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -367,7 +367,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	}
 	r := new(BaseState)
 	r.Lsn = m.Lsn
-	r.Floor = m.Floor.CloneVT()
+	r.Resolved = m.Resolved.CloneVT()
 	r.Rows = m.Rows
 	r.Trimmed = m.Trimmed
 	r.LogStart = m.LogStart
@@ -468,7 +468,7 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if !this.Attempt.EqualVT(that.Attempt) {
 		return false
 	}
-	if this.Floor != that.Floor {
+	if this.Resolved != that.Resolved {
 		return false
 	}
 	if this.TableVersion != that.TableVersion {
@@ -497,17 +497,17 @@ func (this *Commit) EqualVT(that *Commit) bool {
 			}
 		}
 	}
-	if len(this.Effects) != len(that.Effects) {
+	if len(this.Mutations) != len(that.Mutations) {
 		return false
 	}
-	for i, vx := range this.Effects {
-		vy := that.Effects[i]
+	for i, vx := range this.Mutations {
+		vy := that.Mutations[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Effect{}
+				p = &Mutation{}
 			}
 			if q == nil {
-				q = &Effect{}
+				q = &Mutation{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -607,7 +607,7 @@ func (this *Width) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Result) EqualVT(that *Result) bool {
+func (this *IdempotencyRecord) EqualVT(that *IdempotencyRecord) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -632,8 +632,8 @@ func (this *Result) EqualVT(that *Result) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Result) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Result)
+func (this *IdempotencyRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IdempotencyRecord)
 	if !ok {
 		return false
 	}
@@ -759,23 +759,23 @@ func (this *Tombstones) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Run) EqualVT(that *Run) bool {
+func (this *ChangeBatch) EqualVT(that *ChangeBatch) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Effects) != len(that.Effects) {
+	if len(this.Mutations) != len(that.Mutations) {
 		return false
 	}
-	for i, vx := range this.Effects {
-		vy := that.Effects[i]
+	for i, vx := range this.Mutations {
+		vy := that.Mutations[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Effect{}
+				p = &Mutation{}
 			}
 			if q == nil {
-				q = &Effect{}
+				q = &Mutation{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -785,8 +785,8 @@ func (this *Run) EqualVT(that *Run) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Run) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Run)
+func (this *ChangeBatch) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ChangeBatch)
 	if !ok {
 		return false
 	}
@@ -859,7 +859,7 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 	if string(this.LastRequest) != string(that.LastRequest) {
 		return false
 	}
-	if this.Results != that.Results {
+	if this.Records != that.Records {
 		return false
 	}
 	if len(this.Spans) != len(that.Spans) {
@@ -898,7 +898,7 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.Lsn != that.Lsn {
 		return false
 	}
-	if !this.Floor.EqualVT(that.Floor) {
+	if !this.Resolved.EqualVT(that.Resolved) {
 		return false
 	}
 	if this.Rows != that.Rows {
@@ -1196,9 +1196,9 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4a
 	}
-	if len(m.Effects) > 0 {
-		for iNdEx := len(m.Effects) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Effects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Mutations) > 0 {
+		for iNdEx := len(m.Mutations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Mutations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1239,8 +1239,8 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Floor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
+	if m.Resolved != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Resolved))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1362,7 +1362,7 @@ func (m *Width) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Result) MarshalVT() (dAtA []byte, err error) {
+func (m *IdempotencyRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1375,12 +1375,12 @@ func (m *Result) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Result) MarshalToVT(dAtA []byte) (int, error) {
+func (m *IdempotencyRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *IdempotencyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1614,7 +1614,7 @@ func (m *Tombstones) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Run) MarshalVT() (dAtA []byte, err error) {
+func (m *ChangeBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1627,12 +1627,12 @@ func (m *Run) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Run) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ChangeBatch) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1644,9 +1644,9 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Effects) > 0 {
-		for iNdEx := len(m.Effects) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Effects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Mutations) > 0 {
+		for iNdEx := len(m.Mutations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Mutations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1790,8 +1790,8 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.Results != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Results))
+	if m.Records != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Records))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1940,8 +1940,8 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Floor != nil {
-		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Resolved != nil {
+		size, err := m.Resolved.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2012,8 +2012,8 @@ func (m *Commit) SizeVT() (n int) {
 		l = m.Attempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Floor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	if m.Resolved != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Resolved))
 	}
 	if m.TableVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableVersion))
@@ -2032,8 +2032,8 @@ func (m *Commit) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Effects) > 0 {
-		for _, e := range m.Effects {
+	if len(m.Mutations) > 0 {
+		for _, e := range m.Mutations {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2107,7 +2107,7 @@ func (m *Width) SizeVT() (n int) {
 	return n
 }
 
-func (m *Result) SizeVT() (n int) {
+func (m *IdempotencyRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2209,14 +2209,14 @@ func (m *Tombstones) SizeVT() (n int) {
 	return n
 }
 
-func (m *Run) SizeVT() (n int) {
+func (m *ChangeBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Effects) > 0 {
-		for _, e := range m.Effects {
+	if len(m.Mutations) > 0 {
+		for _, e := range m.Mutations {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2279,8 +2279,8 @@ func (m *Epoch) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Results != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Results))
+	if m.Records != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Records))
 	}
 	if len(m.Spans) > 0 {
 		for _, e := range m.Spans {
@@ -2301,8 +2301,8 @@ func (m *BaseState) SizeVT() (n int) {
 	if m.Lsn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lsn))
 	}
-	if m.Floor != nil {
-		l = m.Floor.SizeVT()
+	if m.Resolved != nil {
+		l = m.Resolved.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Rows != 0 {
@@ -2702,9 +2702,9 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolved", wireType)
 			}
-			m.Floor = 0
+			m.Resolved = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2714,7 +2714,7 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Floor |= uint64(b&0x7F) << shift
+				m.Resolved |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2836,7 +2836,7 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Effects", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mutations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2863,8 +2863,8 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Effects = append(m.Effects, &Effect{})
-			if err := m.Effects[len(m.Effects)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Mutations = append(m.Mutations, &Mutation{})
+			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3259,7 +3259,7 @@ func (m *Width) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *IdempotencyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3282,10 +3282,10 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Result: wiretype end group for non-group")
+			return fmt.Errorf("proto: IdempotencyRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Result: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: IdempotencyRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3504,7 +3504,7 @@ func (m *Tombstone) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Result == nil {
-				m.Result = &Result{}
+				m.Result = &IdempotencyRecord{}
 			}
 			if err := m.Result.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3843,7 +3843,7 @@ func (m *Tombstones) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3866,15 +3866,15 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Run: wiretype end group for non-group")
+			return fmt.Errorf("proto: ChangeBatch: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Run: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ChangeBatch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Effects", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mutations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3901,8 +3901,8 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Effects = append(m.Effects, &Effect{})
-			if err := m.Effects[len(m.Effects)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Mutations = append(m.Mutations, &Mutation{})
+			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4229,9 +4229,9 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
-			m.Results = 0
+			m.Records = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4241,7 +4241,7 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Results |= uint64(b&0x7F) << shift
+				m.Records |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4352,7 +4352,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolved", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4379,10 +4379,10 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Floor == nil {
-				m.Floor = &Attempt{}
+			if m.Resolved == nil {
+				m.Resolved = &Attempt{}
 			}
-			if err := m.Floor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Resolved.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -22,53 +22,53 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Effect_Op int32
+type Mutation_Op int32
 
 const (
-	Effect_PUT    Effect_Op = 0
-	Effect_DELETE Effect_Op = 1
+	Mutation_PUT    Mutation_Op = 0
+	Mutation_DELETE Mutation_Op = 1
 	// Leaves the entry as it is, and only ends the attempt's intent on it.
-	Effect_RELEASE Effect_Op = 2
+	Mutation_RELEASE Mutation_Op = 2
 )
 
-// Enum value maps for Effect_Op.
+// Enum value maps for Mutation_Op.
 var (
-	Effect_Op_name = map[int32]string{
+	Mutation_Op_name = map[int32]string{
 		0: "PUT",
 		1: "DELETE",
 		2: "RELEASE",
 	}
-	Effect_Op_value = map[string]int32{
+	Mutation_Op_value = map[string]int32{
 		"PUT":     0,
 		"DELETE":  1,
 		"RELEASE": 2,
 	}
 )
 
-func (x Effect_Op) Enum() *Effect_Op {
-	p := new(Effect_Op)
+func (x Mutation_Op) Enum() *Mutation_Op {
+	p := new(Mutation_Op)
 	*p = x
 	return p
 }
 
-func (x Effect_Op) String() string {
+func (x Mutation_Op) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Effect_Op) Descriptor() protoreflect.EnumDescriptor {
+func (Mutation_Op) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_wire_index_proto_enumTypes[0].Descriptor()
 }
 
-func (Effect_Op) Type() protoreflect.EnumType {
+func (Mutation_Op) Type() protoreflect.EnumType {
 	return &file_internal_wire_index_proto_enumTypes[0]
 }
 
-func (x Effect_Op) Number() protoreflect.EnumNumber {
+func (x Mutation_Op) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Effect_Op.Descriptor instead.
-func (Effect_Op) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Mutation_Op.Descriptor instead.
+func (Mutation_Op) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{1, 0}
 }
 
@@ -125,13 +125,13 @@ func (x *Attempt) GetSequence() uint64 {
 	return 0
 }
 
-// Effect is what one change does to one entry.
-type Effect struct {
+// Mutation is what one change does to one entry.
+type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index shard. It belongs to one build, so it names the build too.
-	Shard uint32    `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Op    Effect_Op `protobuf:"varint,2,opt,name=op,proto3,enum=ledgerline.wire.Effect_Op" json:"op,omitempty"`
-	Key   []byte    `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Shard uint32      `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Op    Mutation_Op `protobuf:"varint,2,opt,name=op,proto3,enum=ledgerline.wire.Mutation_Op" json:"op,omitempty"`
+	Key   []byte      `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Where in the key the sort fields begin, and where the record's key does.
 	SortAt   uint32 `protobuf:"varint,4,opt,name=sort_at,json=sortAt,proto3" json:"sort_at,omitempty"`
 	RecordAt uint32 `protobuf:"varint,5,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
@@ -144,20 +144,20 @@ type Effect struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Effect) Reset() {
-	*x = Effect{}
+func (x *Mutation) Reset() {
+	*x = Mutation{}
 	mi := &file_internal_wire_index_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Effect) String() string {
+func (x *Mutation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Effect) ProtoMessage() {}
+func (*Mutation) ProtoMessage() {}
 
-func (x *Effect) ProtoReflect() protoreflect.Message {
+func (x *Mutation) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_index_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -169,61 +169,61 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Effect.ProtoReflect.Descriptor instead.
-func (*Effect) Descriptor() ([]byte, []int) {
+// Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
+func (*Mutation) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Effect) GetShard() uint32 {
+func (x *Mutation) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Effect) GetOp() Effect_Op {
+func (x *Mutation) GetOp() Mutation_Op {
 	if x != nil {
 		return x.Op
 	}
-	return Effect_PUT
+	return Mutation_PUT
 }
 
-func (x *Effect) GetKey() []byte {
+func (x *Mutation) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
 	return nil
 }
 
-func (x *Effect) GetSortAt() uint32 {
+func (x *Mutation) GetSortAt() uint32 {
 	if x != nil {
 		return x.SortAt
 	}
 	return 0
 }
 
-func (x *Effect) GetRecordAt() uint32 {
+func (x *Mutation) GetRecordAt() uint32 {
 	if x != nil {
 		return x.RecordAt
 	}
 	return 0
 }
 
-func (x *Effect) GetFields() []byte {
+func (x *Mutation) GetFields() []byte {
 	if x != nil {
 		return x.Fields
 	}
 	return nil
 }
 
-func (x *Effect) GetVersion() uint64 {
+func (x *Mutation) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Effect) GetAttempt() *Attempt {
+func (x *Mutation) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
 	}
@@ -420,12 +420,12 @@ func (x *Fetch) GetTerm() uint64 {
 
 // Feed holds all that a source's changes in (after, through] do to one index shard.
 type Feed struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	Effects []*Effect              `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	After     uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through   uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Mutations []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Every attempt below it was decided at or before `through`.
-	Floor *Attempt `protobuf:"bytes,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Resolved *Attempt `protobuf:"bytes,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	// `through` was the last LSN of a leader confirmed after the fetch arrived.
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	Lease   bool `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -481,16 +481,16 @@ func (x *Feed) GetThrough() uint64 {
 	return 0
 }
 
-func (x *Feed) GetEffects() []*Effect {
+func (x *Feed) GetMutations() []*Mutation {
 	if x != nil {
-		return x.Effects
+		return x.Mutations
 	}
 	return nil
 }
 
-func (x *Feed) GetFloor() *Attempt {
+func (x *Feed) GetResolved() *Attempt {
 	if x != nil {
-		return x.Floor
+		return x.Resolved
 	}
 	return nil
 }
@@ -587,7 +587,7 @@ func (x *Intent) GetAttempt() *Attempt {
 // Chunk is one piece of a source's scan.
 type Chunk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*Effect              `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Mutation            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Sent when every destination has every entry.
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// The entries reflect every change up to here. With `done`: no chunk was read at a later LSN.
@@ -626,7 +626,7 @@ func (*Chunk) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Chunk) GetEntries() []*Effect {
+func (x *Chunk) GetEntries() []*Mutation {
 	if x != nil {
 		return x.Entries
 	}
@@ -1042,10 +1042,10 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\"9\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa0\x02\n" +
-	"\x06Effect\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
-	"\x02op\x18\x02 \x01(\x0e2\x1a.ledgerline.wire.Effect.OpR\x02op\x12\x10\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa4\x02\n" +
+	"\bMutation\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
+	"\x02op\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x17\n" +
 	"\asort_at\x18\x04 \x01(\rR\x06sortAt\x12\x1b\n" +
 	"\trecord_at\x18\x05 \x01(\rR\brecordAt\x12\x16\n" +
@@ -1076,12 +1076,12 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aroutine\x18\t \x01(\bR\aroutine\x12\x12\n" +
 	"\x04term\x18\n" +
-	" \x01(\x04R\x04term\"\xf7\x01\n" +
+	" \x01(\x04R\x04term\"\x83\x02\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\x121\n" +
-	"\aeffects\x18\x03 \x03(\v2\x17.ledgerline.wire.EffectR\aeffects\x12.\n" +
-	"\x05floor\x18\x04 \x01(\v2\x18.ledgerline.wire.AttemptR\x05floor\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x127\n" +
+	"\tmutations\x18\x03 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\x124\n" +
+	"\bresolved\x18\x04 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\bR\x05lease\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x18\n" +
@@ -1089,9 +1089,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
-	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"`\n" +
-	"\x05Chunk\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.ledgerline.wire.EffectR\aentries\x12\x12\n" +
+	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"b\n" +
+	"\x05Chunk\x123\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x10\n" +
 	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"%\n" +
 	"\n" +
@@ -1141,9 +1141,9 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_index_proto_goTypes = []any{
-	(Effect_Op)(0),              // 0: ledgerline.wire.Effect.Op
+	(Mutation_Op)(0),            // 0: ledgerline.wire.Mutation.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
-	(*Effect)(nil),              // 2: ledgerline.wire.Effect
+	(*Mutation)(nil),            // 2: ledgerline.wire.Mutation
 	(*FullDisk)(nil),            // 3: ledgerline.wire.FullDisk
 	(*Fetch)(nil),               // 4: ledgerline.wire.Fetch
 	(*Feed)(nil),                // 5: ledgerline.wire.Feed
@@ -1160,15 +1160,15 @@ var file_internal_wire_index_proto_goTypes = []any{
 	(*api.IndexDefinition)(nil), // 16: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
-	0,  // 0: ledgerline.wire.Effect.op:type_name -> ledgerline.wire.Effect.Op
-	1,  // 1: ledgerline.wire.Effect.attempt:type_name -> ledgerline.wire.Attempt
+	0,  // 0: ledgerline.wire.Mutation.op:type_name -> ledgerline.wire.Mutation.Op
+	1,  // 1: ledgerline.wire.Mutation.attempt:type_name -> ledgerline.wire.Attempt
 	14, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
 	3,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
 	15, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
-	2,  // 5: ledgerline.wire.Feed.effects:type_name -> ledgerline.wire.Effect
-	1,  // 6: ledgerline.wire.Feed.floor:type_name -> ledgerline.wire.Attempt
+	2,  // 5: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
+	1,  // 6: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
 	1,  // 7: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
-	2,  // 8: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Effect
+	2,  // 8: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
 	16, // 9: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type

@@ -38,11 +38,11 @@ func (m *Attempt) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Effect) CloneVT() *Effect {
+func (m *Mutation) CloneVT() *Mutation {
 	if m == nil {
-		return (*Effect)(nil)
+		return (*Mutation)(nil)
 	}
-	r := new(Effect)
+	r := new(Mutation)
 	r.Shard = m.Shard
 	r.Op = m.Op
 	r.SortAt = m.SortAt
@@ -66,7 +66,7 @@ func (m *Effect) CloneVT() *Effect {
 	return r
 }
 
-func (m *Effect) CloneMessageVT() proto.Message {
+func (m *Mutation) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -132,17 +132,17 @@ func (m *Feed) CloneVT() *Feed {
 	r := new(Feed)
 	r.After = m.After
 	r.Through = m.Through
-	r.Floor = m.Floor.CloneVT()
+	r.Resolved = m.Resolved.CloneVT()
 	r.Current = m.Current
 	r.Lease = m.Lease
 	r.More = m.More
 	r.Trimmed = m.Trimmed
-	if rhs := m.Effects; rhs != nil {
-		tmpContainer := make([]*Effect, len(rhs))
+	if rhs := m.Mutations; rhs != nil {
+		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Effects = tmpContainer
+		r.Mutations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -186,7 +186,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Done = m.Done
 	r.Lsn = m.Lsn
 	if rhs := m.Entries; rhs != nil {
-		tmpContainer := make([]*Effect, len(rhs))
+		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -406,7 +406,7 @@ func (this *Attempt) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Effect) EqualVT(that *Effect) bool {
+func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -439,8 +439,8 @@ func (this *Effect) EqualVT(that *Effect) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Effect) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Effect)
+func (this *Mutation) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Mutation)
 	if !ok {
 		return false
 	}
@@ -547,24 +547,24 @@ func (this *Feed) EqualVT(that *Feed) bool {
 	if this.Through != that.Through {
 		return false
 	}
-	if len(this.Effects) != len(that.Effects) {
+	if len(this.Mutations) != len(that.Mutations) {
 		return false
 	}
-	for i, vx := range this.Effects {
-		vy := that.Effects[i]
+	for i, vx := range this.Mutations {
+		vy := that.Mutations[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Effect{}
+				p = &Mutation{}
 			}
 			if q == nil {
-				q = &Effect{}
+				q = &Mutation{}
 			}
 			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
-	if !this.Floor.EqualVT(that.Floor) {
+	if !this.Resolved.EqualVT(that.Resolved) {
 		return false
 	}
 	if this.Current != that.Current {
@@ -627,10 +627,10 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 		vy := that.Entries[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Effect{}
+				p = &Mutation{}
 			}
 			if q == nil {
-				q = &Effect{}
+				q = &Mutation{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -912,7 +912,7 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Effect) MarshalVT() (dAtA []byte, err error) {
+func (m *Mutation) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -925,12 +925,12 @@ func (m *Effect) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Effect) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Mutation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1234,8 +1234,8 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Floor != nil {
-		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Resolved != nil {
+		size, err := m.Resolved.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1244,9 +1244,9 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if len(m.Effects) > 0 {
-		for iNdEx := len(m.Effects) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Effects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Mutations) > 0 {
+		for iNdEx := len(m.Mutations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Mutations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1800,7 +1800,7 @@ func (m *Attempt) SizeVT() (n int) {
 	return n
 }
 
-func (m *Effect) SizeVT() (n int) {
+func (m *Mutation) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1918,14 +1918,14 @@ func (m *Feed) SizeVT() (n int) {
 	if m.Through != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
 	}
-	if len(m.Effects) > 0 {
-		for _, e := range m.Effects {
+	if len(m.Mutations) > 0 {
+		for _, e := range m.Mutations {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Floor != nil {
-		l = m.Floor.SizeVT()
+	if m.Resolved != nil {
+		l = m.Resolved.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Current {
@@ -2234,7 +2234,7 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2257,10 +2257,10 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Effect: wiretype end group for non-group")
+			return fmt.Errorf("proto: Mutation: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Effect: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Mutation: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2296,7 +2296,7 @@ func (m *Effect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Op |= Effect_Op(b&0x7F) << shift
+				m.Op |= Mutation_Op(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2939,7 +2939,7 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Effects", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mutations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2966,14 +2966,14 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Effects = append(m.Effects, &Effect{})
-			if err := m.Effects[len(m.Effects)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Mutations = append(m.Mutations, &Mutation{})
+			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolved", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3000,10 +3000,10 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Floor == nil {
-				m.Floor = &Attempt{}
+			if m.Resolved == nil {
+				m.Resolved = &Attempt{}
 			}
-			if err := m.Floor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Resolved.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3304,7 +3304,7 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Entries = append(m.Entries, &Effect{})
+			m.Entries = append(m.Entries, &Mutation{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

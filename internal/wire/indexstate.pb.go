@@ -145,9 +145,9 @@ func (x *IndexCommand) GetVacant() bool {
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each for every source.
-	Checkpoints    []uint64 `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	FloorTerms     []uint64 `protobuf:"varint,2,rep,packed,name=floor_terms,json=floorTerms,proto3" json:"floor_terms,omitempty"`
-	FloorSequences []uint64 `protobuf:"varint,3,rep,packed,name=floor_sequences,json=floorSequences,proto3" json:"floor_sequences,omitempty"`
+	Checkpoints       []uint64 `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	ResolvedTerms     []uint64 `protobuf:"varint,2,rep,packed,name=resolved_terms,json=resolvedTerms,proto3" json:"resolved_terms,omitempty"`
+	ResolvedSequences []uint64 `protobuf:"varint,3,rep,packed,name=resolved_sequences,json=resolvedSequences,proto3" json:"resolved_sequences,omitempty"`
 	// The LSN of the source's last chunk, plus one; 0 until its scan is done.
 	ScanEnds []uint64 `protobuf:"varint,4,rep,packed,name=scan_ends,json=scanEnds,proto3" json:"scan_ends,omitempty"`
 	// No entry or tombstone from the source has a higher version.
@@ -199,16 +199,16 @@ func (x *IndexState) GetCheckpoints() []uint64 {
 	return nil
 }
 
-func (x *IndexState) GetFloorTerms() []uint64 {
+func (x *IndexState) GetResolvedTerms() []uint64 {
 	if x != nil {
-		return x.FloorTerms
+		return x.ResolvedTerms
 	}
 	return nil
 }
 
-func (x *IndexState) GetFloorSequences() []uint64 {
+func (x *IndexState) GetResolvedSequences() []uint64 {
 	if x != nil {
-		return x.FloorSequences
+		return x.ResolvedSequences
 	}
 	return nil
 }
@@ -284,13 +284,12 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
-	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\xfd\x02\n" +
+	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\x89\x03\n" +
 	"\n" +
 	"IndexState\x12 \n" +
-	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\x12\x1f\n" +
-	"\vfloor_terms\x18\x02 \x03(\x04R\n" +
-	"floorTerms\x12'\n" +
-	"\x0ffloor_sequences\x18\x03 \x03(\x04R\x0efloorSequences\x12\x1b\n" +
+	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\x12%\n" +
+	"\x0eresolved_terms\x18\x02 \x03(\x04R\rresolvedTerms\x12-\n" +
+	"\x12resolved_sequences\x18\x03 \x03(\x04R\x11resolvedSequences\x12\x1b\n" +
 	"\tscan_ends\x18\x04 \x03(\x04R\bscanEnds\x12\x16\n" +
 	"\x06newest\x18\v \x03(\x04R\x06newest\x127\n" +
 	"\aintents\x18\x05 \x03(\v2\x1d.ledgerline.wire.IndexCommandR\aintents\x12/\n" +

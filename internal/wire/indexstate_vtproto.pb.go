@@ -72,15 +72,15 @@ func (m *IndexState) CloneVT() *IndexState {
 		copy(tmpContainer, rhs)
 		r.Checkpoints = tmpContainer
 	}
-	if rhs := m.FloorTerms; rhs != nil {
+	if rhs := m.ResolvedTerms; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.FloorTerms = tmpContainer
+		r.ResolvedTerms = tmpContainer
 	}
-	if rhs := m.FloorSequences; rhs != nil {
+	if rhs := m.ResolvedSequences; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.FloorSequences = tmpContainer
+		r.ResolvedSequences = tmpContainer
 	}
 	if rhs := m.ScanEnds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -190,20 +190,20 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 			return false
 		}
 	}
-	if len(this.FloorTerms) != len(that.FloorTerms) {
+	if len(this.ResolvedTerms) != len(that.ResolvedTerms) {
 		return false
 	}
-	for i, vx := range this.FloorTerms {
-		vy := that.FloorTerms[i]
+	for i, vx := range this.ResolvedTerms {
+		vy := that.ResolvedTerms[i]
 		if vx != vy {
 			return false
 		}
 	}
-	if len(this.FloorSequences) != len(that.FloorSequences) {
+	if len(this.ResolvedSequences) != len(that.ResolvedSequences) {
 		return false
 	}
-	for i, vx := range this.FloorSequences {
-		vy := that.FloorSequences[i]
+	for i, vx := range this.ResolvedSequences {
+		vy := that.ResolvedSequences[i]
 		if vx != vy {
 			return false
 		}
@@ -579,14 +579,14 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if len(m.FloorSequences) > 0 {
+	if len(m.ResolvedSequences) > 0 {
 		var pksize6 int
-		for _, num := range m.FloorSequences {
+		for _, num := range m.ResolvedSequences {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.FloorSequences {
+		for _, num := range m.ResolvedSequences {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -599,14 +599,14 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.FloorTerms) > 0 {
+	if len(m.ResolvedTerms) > 0 {
 		var pksize8 int
-		for _, num := range m.FloorTerms {
+		for _, num := range m.ResolvedTerms {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num := range m.FloorTerms {
+		for _, num := range m.ResolvedTerms {
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -712,16 +712,16 @@ func (m *IndexState) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.FloorTerms) > 0 {
+	if len(m.ResolvedTerms) > 0 {
 		l = 0
-		for _, e := range m.FloorTerms {
+		for _, e := range m.ResolvedTerms {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.FloorSequences) > 0 {
+	if len(m.ResolvedSequences) > 0 {
 		l = 0
-		for _, e := range m.FloorSequences {
+		for _, e := range m.ResolvedSequences {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -1242,7 +1242,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.FloorTerms = append(m.FloorTerms, v)
+				m.ResolvedTerms = append(m.ResolvedTerms, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1277,8 +1277,8 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.FloorTerms) == 0 {
-					m.FloorTerms = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.ResolvedTerms) == 0 {
+					m.ResolvedTerms = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1296,10 +1296,10 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.FloorTerms = append(m.FloorTerms, v)
+					m.ResolvedTerms = append(m.ResolvedTerms, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field FloorTerms", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTerms", wireType)
 			}
 		case 3:
 			if wireType == 0 {
@@ -1318,7 +1318,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.FloorSequences = append(m.FloorSequences, v)
+				m.ResolvedSequences = append(m.ResolvedSequences, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1353,8 +1353,8 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.FloorSequences) == 0 {
-					m.FloorSequences = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.ResolvedSequences) == 0 {
+					m.ResolvedSequences = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1372,10 +1372,10 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.FloorSequences = append(m.FloorSequences, v)
+					m.ResolvedSequences = append(m.ResolvedSequences, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field FloorSequences", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedSequences", wireType)
 			}
 		case 4:
 			if wireType == 0 {

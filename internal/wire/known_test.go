@@ -18,7 +18,7 @@ func TestWhatIsUnknownIsFoundAtAnyDepth(t *testing.T) {
 	for name, c := range map[string]*BaseCommand{
 		"a command":    withUnknown(&BaseCommand{}),
 		"a field":      {Commit: withUnknown(&Commit{Op: Commit_CREATE})},
-		"a deep field": {Commit: &Commit{Effects: []*Effect{{}, withUnknown(&Effect{})}}},
+		"a deep field": {Commit: &Commit{Mutations: []*Mutation{{}, withUnknown(&Mutation{})}}},
 		"an operation": {Commit: &Commit{Op: 99}},
 		"a state":      {Define: &api.Table{Indexes: []*api.Index{{State: 99}}}},
 	} {
@@ -35,9 +35,9 @@ func TestWhatIsUnknownIsFoundAtAnyDepth(t *testing.T) {
 
 func BenchmarkDecodeCommit(b *testing.B) {
 	data := Encode(&BaseCommand{Commit: &Commit{
-		Op: Commit_CREATE, Attempt: &Attempt{Term: 3, Sequence: 1 << 20}, Floor: 1 << 20, TableVersion: 7, Fingerprint: 1,
+		Op: Commit_CREATE, Attempt: &Attempt{Term: 3, Sequence: 1 << 20}, Resolved: 1 << 20, TableVersion: 7, Fingerprint: 1,
 		Key: make([]byte, 9), Record: make([]byte, 200), Request: make([]byte, 24),
-		Effects: []*Effect{{Shard: 5, Op: Effect_RELEASE, Key: make([]byte, 24), RecordAt: 15}},
+		Mutations: []*Mutation{{Shard: 5, Op: Mutation_RELEASE, Key: make([]byte, 24), RecordAt: 15}},
 	}})
 	for name, decode := range map[string]func(Decodable, []byte){"checked": MustDecode, "unchecked": MustReread} {
 		b.Run(name, func(b *testing.B) {

@@ -165,8 +165,8 @@ type BaseReport struct {
 	Rows         uint64        `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	LogBytes     uint64        `protobuf:"varint,3,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	Scans        []*ScanReport `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
-	// How many results are kept by their request ids.
-	Results uint64 `protobuf:"varint,5,opt,name=results,proto3" json:"results,omitempty"`
+	// How many results of writes are kept under their request ids.
+	IdempotencyRecords uint64 `protobuf:"varint,5,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
 	// How many of them have tombstones that are never dropped.
 	Tombstones    uint64 `protobuf:"varint,10,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -231,9 +231,9 @@ func (x *BaseReport) GetScans() []*ScanReport {
 	return nil
 }
 
-func (x *BaseReport) GetResults() uint64 {
+func (x *BaseReport) GetIdempotencyRecords() uint64 {
 	if x != nil {
-		return x.Results
+		return x.IdempotencyRecords
 	}
 	return 0
 }
@@ -437,14 +437,14 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\aremoved\x18\b \x03(\x04R\aremoved\x12\x19\n" +
 	"\bgiven_up\x18\x14 \x03(\x04R\agivenUp\x12'\n" +
-	"\x0fwaiting_damaged\x18\x15 \x01(\x04R\x0ewaitingDamaged\"\xcf\x01\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04R\x0ewaitingDamaged\"\xe6\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1b\n" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
-	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12\x18\n" +
-	"\aresults\x18\x05 \x01(\x04R\aresults\x12\x1e\n" +
+	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
+	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\n" +
 	" \x01(\x04R\n" +

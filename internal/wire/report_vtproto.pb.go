@@ -73,7 +73,7 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.TableVersion = m.TableVersion
 	r.Rows = m.Rows
 	r.LogBytes = m.LogBytes
-	r.Results = m.Results
+	r.IdempotencyRecords = m.IdempotencyRecords
 	r.Tombstones = m.Tombstones
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
@@ -273,7 +273,7 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 			}
 		}
 	}
-	if this.Results != that.Results {
+	if this.IdempotencyRecords != that.IdempotencyRecords {
 		return false
 	}
 	if this.Tombstones != that.Tombstones {
@@ -610,8 +610,8 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Results != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Results))
+	if m.IdempotencyRecords != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdempotencyRecords))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -933,8 +933,8 @@ func (m *BaseReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Results != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Results))
+	if m.IdempotencyRecords != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdempotencyRecords))
 	}
 	if m.Tombstones != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
@@ -1638,9 +1638,9 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyRecords", wireType)
 			}
-			m.Results = 0
+			m.IdempotencyRecords = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1650,7 +1650,7 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Results |= uint64(b&0x7F) << shift
+				m.IdempotencyRecords |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

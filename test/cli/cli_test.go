@@ -50,8 +50,8 @@ func (s shell) run(line, want string, succeeds bool) string {
 
 func TestCommands(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{})
-	for name, story := range map[string]func(shell){"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable, "transfer": transfer} {
-		t.Run(name, func(t *testing.T) { story(newShell(t, cluster)) })
+	for name, scenario := range map[string]func(shell){"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable, "transfer": transfer} {
+		t.Run(name, func(t *testing.T) { scenario(newShell(t, cluster)) })
 	}
 	s := newShell(t, cluster)
 	s.ok("status", `3 of 3 nodes are up.*n1 +up`)

@@ -136,7 +136,7 @@ func (p *planter) unindexed(write func()) {
 	defer p.pause.Unlock()
 	p.wantDrift("by_shop", false) // Which also waits until the indexes have all earlier changes.
 	p.wantDrift("by_code", false)
-	p.setFailpoints("index-effects skip\n")
+	p.setFailpoints("index-mutations skip\n")
 	write()
 	for _, index := range []string{"by_shop", "by_code"} {
 		p.command("index verify items " + index).Run()

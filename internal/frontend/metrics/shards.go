@@ -114,7 +114,7 @@ func (s scrape) table(t *api.Table, reports []*wire.Report) {
 	for _, r := range reports {
 		rows += r.Base.GetRows()
 		logBytes += r.Base.GetLogBytes()
-		results += r.Base.GetResults()
+		results += r.Base.GetIdempotencyRecords()
 		tombstones += r.Base.GetTombstones()
 	}
 	labels := prometheus.Labels{"table": t.Name}

@@ -86,13 +86,13 @@ func Run(ctx context.Context, cfg Config) error {
 	return err
 }
 
-// Script is Run with a story of the caller's in place of the mix and the drawn
-// faults. The story must itself say which of its calls have to succeed.
-func Script(ctx context.Context, cfg Config, story func(*Lab) error) error {
-	return play(ctx, cfg, checker.Options{Audited: true}, story)
+// Script is Run with a scenario of the caller's in place of the mix and the drawn
+// faults. The scenario must itself say which of its calls have to succeed.
+func Script(ctx context.Context, cfg Config, scenario func(*Lab) error) error {
+	return play(ctx, cfg, checker.Options{Audited: true}, scenario)
 }
 
-func play(ctx context.Context, cfg Config, demands checker.Options, story func(*Lab) error) error {
+func play(ctx context.Context, cfg Config, demands checker.Options, scenario func(*Lab) error) error {
 	if err := os.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func play(ctx context.Context, cfg Config, demands checker.Options, story func(*
 		if err != nil {
 			return err
 		}
-		trouble = story(lab)
+		trouble = scenario(lab)
 		lab.Heal()
 		trouble = errors.Join(trouble, lab.Audit(ctx), lab.close())
 		return nil

@@ -49,7 +49,7 @@ var faults = []fault{
 // index-feed it is told to hold indexing back instead, and at change-log to keep none.
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
-	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-effects", "index-feed", "change-log",
+	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state",
 }
 

@@ -68,7 +68,7 @@ func (c *checker) compare(x *index, scan *history.Op) {
 			return
 		}
 		if row := rows[at]; !maps.Equal(row.Project(x.shown...), stored.Record.Project(x.shown...)) {
-			c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.story(at.life, scan.Sent, never))
+			c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.timeline(at.life, scan.Sent, never))
 		}
 		delete(rows, at)
 	}

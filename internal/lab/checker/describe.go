@@ -71,8 +71,8 @@ func (c *checker) list(ops []*history.Op) string {
 	return text.String()
 }
 
-// story tells what a record was between two times, and just before.
-func (c *checker) story(l *life, from, to time.Duration) string {
+// timeline tells what a record was between two times, and just before.
+func (c *checker) timeline(l *life, from, to time.Duration) string {
 	var lines []string
 	for i, s := range l.states {
 		if s.from <= to && l.states[min(i+1, len(l.states)-1)].until >= from {

@@ -10,7 +10,7 @@ import (
 
 func TestKeys(t *testing.T) {
 	a, b := user(1, "a"), user(1, "b")
-	judge(t, Options{}, []story{
+	judge(t, Options{}, []scenario{
 		{"a read during a write sees either side", "", func(s *script) {
 			s.put(0, 1, a).ok(1)
 			s.put(2, 9, b).ok(5)
@@ -125,7 +125,7 @@ func TestKeys(t *testing.T) {
 }
 
 func TestOwners(t *testing.T) {
-	judge(t, Options{}, []story{
+	judge(t, Options{}, []scenario{
 		{"one of two sign-ups wins", "", func(s *script) {
 			s.put(0, 5, user(1, "a")).ok(1)
 			s.put(0, 2, user(2, "A")).fails(history.Duplicate)

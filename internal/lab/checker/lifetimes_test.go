@@ -38,7 +38,7 @@ func TestLifetimes(t *testing.T) {
 		s.put(4, 5, ann).ok(1)
 		s.dropNamed(10, 20, "email")
 	}
-	judge(t, Options{Audited: true}, []story{
+	judge(t, Options{Audited: true}, []scenario{
 		{"the new table starts empty", "", func(s *script) {
 			twice(s)
 			s.get(11, 12, 1).row(ann, 1)

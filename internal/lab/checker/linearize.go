@@ -61,8 +61,8 @@ func (s search[S]) run(c *checker) {
 	if orders := info.PartialLinearizations(); len(orders) > 0 && len(orders[0]) > 0 {
 		longest = slices.MaxFunc(orders[0], func(a, b []int) int { return cmp.Or(len(a)-len(b), slices.Compare(a, b)) })
 	}
-	at, story := explain(c, steps, longest)
-	c.Violations = append(c.Violations, Violation{s.promise, at, s.subject + " " + verdict + story})
+	at, timeline := explain(c, steps, longest)
+	c.Violations = append(c.Violations, Violation{s.promise, at, s.subject + " " + verdict + timeline})
 }
 
 func operations[S any](steps []step[S]) []porcupine.Operation {
@@ -76,7 +76,7 @@ func operations[S any](steps []step[S]) []porcupine.Operation {
 }
 
 // explain shows how the longest possible order ends, and what cannot come next.
-func explain[S any](c *checker, steps []step[S], order []int) (at time.Duration, story string) {
+func explain[S any](c *checker, steps []step[S], order []int) (at time.Duration, timeline string) {
 	const shown = 6
 	var text strings.Builder
 	show := func(s step[S]) {

@@ -139,9 +139,9 @@ func (p *page) checkRows() {
 			return ok && e.position == position
 		}
 		if !l.may(p.Sent, p.Done, matches) || (p.Search.Full && !matches(row.Record)) {
-			p.c.violate(p.x.blame(P4), p.Op, "row %s did not match at any instant of the call%s", row.Record, p.c.story(l, p.Sent, p.Done))
+			p.c.violate(p.x.blame(P4), p.Op, "row %s did not match at any instant of the call%s", row.Record, p.c.timeline(l, p.Sent, p.Done))
 		} else if !l.may(p.since, p.Done, p.shows(row.Record)) {
-			p.c.violate(p.x.blame(P5), p.Op, "row %s has fields that are older than the lag, or that the record never had%s", row.Record, p.c.story(l, p.since, p.Done))
+			p.c.violate(p.x.blame(P5), p.Op, "row %s has fields that are older than the lag, or that the record never had%s", row.Record, p.c.timeline(l, p.since, p.Done))
 		}
 	}
 }
@@ -178,7 +178,7 @@ func (p *page) checkComplete(stays []*stay) {
 		matches := func(r history.Record) bool { _, ok := p.x.match(p.Search, r); return ok }
 		if s.life.must(p.Sent, p.Done, matches) && s.life.must(since, p.Done, stood) {
 			p.c.violate(promise, p.Op, "the page lacks %s, which has had its place in it since before %s%s",
-				s.life.key, seconds(since-p.c.Start), p.c.story(s.life, since, p.Done))
+				s.life.key, seconds(since-p.c.Start), p.c.timeline(s.life, since, p.Done))
 		}
 	}
 }
@@ -196,9 +196,9 @@ func (p *page) checkTokens() {
 		}
 		written, row := w.life.states[w.state], p.rows[w.life]
 		if row == nil && !w.life.maySince(w.state, p.Done, outside) {
-			p.c.violate(p.x.blame(P3), p.Op, "the page lacks %s, though it has the token of version %d%s", w.life.key, written.Version, p.c.story(w.life, written.from, p.Done))
+			p.c.violate(p.x.blame(P3), p.Op, "the page lacks %s, though it has the token of version %d%s", w.life.key, written.Version, p.c.timeline(w.life, written.from, p.Done))
 		} else if row != nil && !w.life.maySince(w.state, p.Done, p.shows(row)) {
-			p.c.violate(p.x.blame(P3), p.Op, "row %s is older than version %d, whose token the query has%s", row, written.Version, p.c.story(w.life, written.from, p.Done))
+			p.c.violate(p.x.blame(P3), p.Op, "row %s is older than version %d, whose token the query has%s", row, written.Version, p.c.timeline(w.life, written.from, p.Done))
 		}
 	}
 }

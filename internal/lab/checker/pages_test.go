@@ -22,7 +22,7 @@ func (s *script) set(from, to int, r rec, name string, v any) call {
 }
 
 func TestRowsMatch(t *testing.T) {
-	judge(t, Options{}, []story{
+	judge(t, Options{}, []scenario{
 		{"an order closes during the call", "", func(s *script) {
 			s.shop().set(10, 12, b, "open", false)
 			s.list(11, 13, a, b, c)
@@ -61,7 +61,7 @@ func TestRowsMatch(t *testing.T) {
 }
 
 func TestLag(t *testing.T) {
-	judge(t, Options{}, []story{
+	judge(t, Options{}, []scenario{
 		{"a new row is missing within the lag", "", func(s *script) { s.shop().list(10, 11, a, c).lag(10) }},
 		{"a row is missing beyond the lag", P5, func(s *script) { s.shop().list(10, 11, a, c).lag(8) }},
 		{"unknown lag promises nothing", "", func(s *script) { s.shop().list(10, 11).LagMs = nil }},
@@ -95,7 +95,7 @@ func TestLag(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	judge(t, Options{}, []story{
+	judge(t, Options{}, []scenario{
 		{"a token's row is missing", P3, func(s *script) {
 			w := s.put(0, 1, a).ok(1)
 			s.list(2, 3).lag(50).after(w)
@@ -121,7 +121,7 @@ func TestTokens(t *testing.T) {
 }
 
 func TestPaging(t *testing.T) {
-	judge(t, Options{}, []story{
+	judge(t, Options{}, []scenario{
 		{"a page ends within a tie", "", func(s *script) {
 			s.shop().list(2, 3, a, b).more()
 			s.list(4, 5, c).next()
@@ -157,7 +157,7 @@ func TestAudit(t *testing.T) {
 		s.shop().scan(2, 3).row(a, 1).row(b, 1).row(c, 1).audit()
 		return s
 	}
-	judge(t, Options{Audited: true}, []story{
+	judge(t, Options{Audited: true}, []scenario{
 		{"the index equals the table", "", func(s *script) { scanned(s).list(4, 5, a, b, c).audit() }},
 		{"a row is missing", Audit, func(s *script) { scanned(s).list(4, 5, a, c).lag(99).audit() }},
 		{"a row is left over", Audit, func(s *script) { scanned(s).list(4, 5, a, b, c, order(4, 8)).audit() }},
@@ -168,7 +168,7 @@ func TestAudit(t *testing.T) {
 }
 
 func TestProgress(t *testing.T) {
-	judge(t, Options{MinAnswered: 0.5}, []story{
+	judge(t, Options{MinAnswered: 0.5}, []scenario{
 		{"most calls succeed", "", func(s *script) {
 			s.shop().list(2, 3, a, b, c)
 			s.put(0, 1, a).fails(history.Overloaded)

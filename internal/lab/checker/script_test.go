@@ -97,15 +97,15 @@ func (c call) more() call                   { c.Search.Limit, c.Cursor = len(c.R
 func (c call) next() call                   { c.Search.Cursor = "c"; return c }
 func (c call) audit() call                  { c.Audit = true; return c }
 
-// story is a history and the promise that it breaks, if any.
-type story struct {
+// scenario is a history and the promise that it breaks, if any.
+type scenario struct {
 	name   string
 	breaks Promise
 	tell   func(s *script)
 }
 
-func judge(t *testing.T, options Options, stories []story) {
-	for _, st := range stories {
+func judge(t *testing.T, options Options, scenarios []scenario) {
+	for _, st := range scenarios {
 		t.Run(st.name, func(t *testing.T) {
 			s := newScript()
 			st.tell(s)

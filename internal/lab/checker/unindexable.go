@@ -49,7 +49,7 @@ func (c *checker) checkIndexable(x *index) {
 	for _, l := range x.table.lives {
 		whileReady := func(s *state) bool { return s.seen > x.ready && s.sure < x.dropped && x.isUnindexable(s.Record) }
 		if slices.ContainsFunc(l.states, whileReady) || l.must(x.ready, x.ready, x.isUnindexable) {
-			text := fmt.Sprintf("%s answers, though %s is unindexable%s", x.Name, l.key, c.story(l, x.ready, x.dropped))
+			text := fmt.Sprintf("%s answers, though %s is unindexable%s", x.Name, l.key, c.timeline(l, x.ready, x.dropped))
 			c.Violations = append(c.Violations, Violation{P6, max(x.ready, c.Start), text})
 		}
 	}
@@ -65,12 +65,12 @@ func (c *checker) checkInvalid() {
 			for _, w := range l.refused {
 				refusable := func(old history.Record) bool { return c.mayRefuse(t, w, old) }
 				if w.Failure == history.Invalid && !c.reused[w.RequestID] && !l.may(w.Sent, w.Done, refusable) {
-					c.violate(Contract, w, "a valid write must not get this error%s", c.story(l, w.Sent, w.Done))
+					c.violate(Contract, w, "a valid write must not get this error%s", c.timeline(l, w.Sent, w.Done))
 				}
 			}
 			for _, w := range l.acked {
 				if w.Kind == history.KindUpdate && namesInnerPath(w, l.before(w)) {
-					c.violate(Contract, w, "an update that names a path into a map must be refused%s", c.story(l, w.Sent, w.Done))
+					c.violate(Contract, w, "an update that names a path into a map must be refused%s", c.timeline(l, w.Sent, w.Done))
 				}
 			}
 		}
@@ -143,13 +143,13 @@ func (c *checker) checkFailure(f history.FailedBuild) {
 	for _, key := range f.Unindexable {
 		l := x.table.life(key)
 		if listed[l] || !l.may(f.Sent, f.Done, x.mayBeUnindexable) {
-			violate("and lists %s twice or without cause%s", l.key, c.story(l, f.Sent, f.Done))
+			violate("and lists %s twice or without cause%s", l.key, c.timeline(l, f.Sent, f.Done))
 		}
 		listed[l] = true
 	}
 	for _, l := range x.table.lives {
 		if len(listed) < api.MaxListed && !listed[l] && len(l.states) > 0 && l.must(f.Sent, f.Done, x.isUnindexable) {
-			violate("and does not list %s, which is unindexable%s", l.key, c.story(l, f.Sent, f.Done))
+			violate("and does not list %s, which is unindexable%s", l.key, c.timeline(l, f.Sent, f.Done))
 		}
 	}
 	for _, d := range f.Duplicates {
@@ -158,7 +158,7 @@ func (c *checker) checkFailure(f history.FailedBuild) {
 		for _, key := range d.Keys {
 			owners[x.table.life(key)] = true
 			if l := x.table.life(key); !l.may(f.Sent, f.Done, holds) {
-				violate("but %s did not have %s%s", l.key, d.Match, c.story(l, f.Sent, f.Done))
+				violate("but %s did not have %s%s", l.key, d.Match, c.timeline(l, f.Sent, f.Done))
 			}
 		}
 		if len(owners) < 2 || !x.Unique {

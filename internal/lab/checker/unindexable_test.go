@@ -23,7 +23,7 @@ func (s *script) buildFails(unindexable ...rec) {
 func TestUnindexableRecords(t *testing.T) {
 	listed := func(id int64) rec { return rec{"id": id, "email": history.NewList("a")} }
 	one, two := rec{"id": int64(1)}, rec{"id": int64(2)}
-	stories := []story{
+	scenarios := []scenario{
 		{"an index answers over a list", P6, func(s *script) {
 			s.put(0, 1, listed(1)).ok(1)
 			s.login(2, 3, "a")
@@ -56,13 +56,13 @@ func TestUnindexableRecords(t *testing.T) {
 			s.buildFails(two)
 		}},
 	}
-	for i, st := range stories {
-		stories[i].tell = func(s *script) {
+	for i, st := range scenarios {
+		scenarios[i].tell = func(s *script) {
 			s.building()
 			st.tell(s)
 		}
 	}
-	judge(t, Options{}, stories)
+	judge(t, Options{}, scenarios)
 }
 
 func TestNumbersAreOrderedAsFractionsAre(t *testing.T) {

@@ -50,8 +50,8 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
-	for _, e := range c.Effects {
-		if t := w.process.truths[e.Shard]; t != nil && e.Op == wire.Effect_DELETE {
+	for _, e := range c.Mutations {
+		if t := w.process.truths[e.Shard]; t != nil && e.Op == wire.Mutation_DELETE {
 			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
 		}
 	}

@@ -17,7 +17,7 @@ type schedule struct {
 	// digest sums up every frame, answer and fault with its time, so that two
 	// runs of one seed can be compared.
 	digest *xxhash.Digest
-	story  Story
+	trace  Trace
 }
 
 type event struct {
@@ -26,8 +26,8 @@ type event struct {
 	do     func()
 }
 
-func newSchedule(seed uint64, story Story) *schedule {
-	return &schedule{rand: rand.New(rand.NewPCG(seed, 0)), digest: xxhash.New(), story: story}
+func newSchedule(seed uint64, trace Trace) *schedule {
+	return &schedule{rand: rand.New(rand.NewPCG(seed, 0)), digest: xxhash.New(), trace: trace}
 }
 
 func (s *schedule) after(d time.Duration, do func()) {

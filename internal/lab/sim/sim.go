@@ -6,7 +6,7 @@
 // decides everything, and a failure replays exactly:
 //
 //	go test ./internal/lab/sim -run Schedules -schedules 100000   # search
-//	go test ./internal/lab/sim -run Schedules -first 17 -story    # tell what seed 17 does
+//	go test ./internal/lab/sim -run Schedules -first 17 -print-trace    # tell what seed 17 does
 //
 // A schedule fails if
 //
@@ -161,8 +161,8 @@ type settings struct {
 }
 
 // Run plays the schedule of a seed.
-func Run(seed uint64, story Story) (result Result) {
-	s := newSchedule(seed, story)
+func Run(seed uint64, trace Trace) (result Result) {
+	s := newSchedule(seed, trace)
 	w := &world{schedule: s, homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,

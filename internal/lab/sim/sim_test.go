@@ -15,13 +15,13 @@ var (
 	schedules = flag.Uint64("schedules", 20, "how many seeds to play")
 	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
 	only      = flag.String("only", "", "count only the failures that match this regular expression")
-	story     = flag.Bool("story", false, "play only the first seed, and tell what happens")
-	storyOf   = flag.Uint("shard", 0, "with -story, also tell this shard's messages")
+	trace     = flag.Bool("print-trace", false, "play only the first seed, and tell what happens")
+	traceOf   = flag.Uint("shard", 0, "with -print-trace, also tell this shard's messages")
 )
 
 func TestSchedules(t *testing.T) {
-	if *story {
-		if err := Run(*first, Story{To: os.Stdout, Shard: uint32(*storyOf)}).Err; err != nil {
+	if *trace {
+		if err := Run(*first, Trace{To: os.Stdout, Shard: uint32(*traceOf)}).Err; err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -40,14 +40,14 @@ func TestSchedules(t *testing.T) {
 		total.Add(result.Stats)
 		if played++; result.Err != nil && sought.MatchString(result.Err.Error()) {
 			failed++
-			t.Errorf("seed %d (replay it with -first %[1]d -story): %v", seed, result.Err)
+			t.Errorf("seed %d (replay it with -first %[1]d -print-trace): %v", seed, result.Err)
 		}
 		return failed >= *failures
 	}
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for n := taken.Add(1); n <= *schedules; n = taken.Add(1) {
-				if seed := *first + n - 1; report(seed, Run(seed, Story{})) {
+				if seed := *first + n - 1; report(seed, Run(seed, Trace{})) {
 					return
 				}
 			}
@@ -69,7 +69,7 @@ func TestSchedules(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := *first; seed < *first+*schedules/10; seed++ {
-		if a, b := Run(seed, Story{}), Run(seed, Story{}); a.Digest != b.Digest {
+		if a, b := Run(seed, Trace{}), Run(seed, Trace{}); a.Digest != b.Digest {
 			t.Errorf("seed %d went two ways: %+v and %+v", seed, a.Stats, b.Stats)
 		}
 	}

@@ -39,7 +39,7 @@ func (r *replica) warm(req *shard.Request) bool {
 	if r.term == nil || r.term.leader == nil || !s.Cold() || !r.hasPlaces(req.Account, 1) {
 		return false
 	}
-	read := r.term.leader.Foresee(req)
+	read := r.term.leader.Prefetch(req)
 	if read == nil {
 		return false
 	}

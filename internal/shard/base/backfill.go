@@ -54,7 +54,7 @@ type chunk struct {
 	build    *build
 	inUse    bool // the shard has been written to since the last chunk
 	progress *wire.Scan
-	entries  map[uint32][]*wire.Effect // by destination
+	entries  map[uint32][]*wire.Mutation // by destination
 	read     int
 	size     int
 	full     bool
@@ -83,7 +83,7 @@ func (l *leader) startScans() {
 // beginChunk may have waited long for its turn. If the build has gone meanwhile, so
 // may its shards, and a chunk for those would hold up the lane's other scans until its timeout.
 func (l *leader) beginChunk(b *build, s *scanner, finish func()) {
-	c := &chunk{scanner: s, build: b, inUse: l.state.Lsn != s.lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Effect{}, finish: finish}
+	c := &chunk{scanner: s, build: b, inUse: l.state.Lsn != s.lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Mutation{}, finish: finish}
 	s.lsn = l.state.Lsn
 	if topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING {
 		l.readSlice(c)

@@ -8,15 +8,15 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A change is stored as its effects: the entries before and after, each with its
+// A change is stored as its mutations: the entries before and after, each with its
 // destination. That is all of the two records that any index needs. The changes
-// between two saves make one run, under one key:
+// between two saves make one batch, under one key:
 //
-//	the bytes ever logged before it (8) | wire.Run
+//	the bytes ever logged before it (8) | wire.ChangeBatch
 
-const runHeaderBytes = 8
+const batchHeaderBytes = 8
 
-// A fetch reads about so many bytes of runs, and more only to gain on the writers.
+// A fetch reads about so many bytes of batches, and more only to gain on the writers.
 const (
 	usualBytesRead = 128 << 10
 	maxBytesRead   = 1 << 20
@@ -35,39 +35,39 @@ func changeKey(dst []byte, lsn uint64) []byte {
 }
 
 func (m *machine) appendChange(c *wire.Commit) {
-	if len(c.Effects) == 0 {
+	if len(c.Mutations) == 0 {
 		return
 	}
-	for _, e := range c.Effects {
+	for _, e := range c.Mutations {
 		e.Version, e.Attempt = m.state.Lsn, c.Attempt
-		m.lastEffect[e.Shard] = m.state.Lsn
+		m.lastMutation[e.Shard] = m.state.Lsn
 	}
-	if len(m.run) == 0 {
-		m.run = binary.BigEndian.AppendUint64(m.run, m.state.LogEnd)
+	if len(m.batch) == 0 {
+		m.batch = binary.BigEndian.AppendUint64(m.batch, m.state.LogEnd)
 	}
-	before := len(m.run)
-	m.change.Effects = c.Effects
-	m.run, m.runEnd = wire.Append(m.run, &m.change), m.state.Lsn
-	m.state.LogEnd += uint64(len(m.run) - before)
+	before := len(m.batch)
+	m.change.Mutations = c.Mutations
+	m.batch, m.batchEnd = wire.Append(m.batch, &m.change), m.state.Lsn
+	m.state.LogEnd += uint64(len(m.batch) - before)
 }
 
-// storeRun puts the open run into the batch that is about to be saved.
-func (m *machine) storeRun() {
-	if len(m.run) > 0 {
-		m.space.Set(changeKey(nil, m.runEnd), m.run)
-		m.run = m.run[:0]
+// storeBatch puts the open batch into the batch that is about to be saved.
+func (m *machine) storeBatch() {
+	if len(m.batch) > 0 {
+		m.space.Set(changeKey(nil, m.batchEnd), m.batch)
+		m.batch = m.batch[:0]
 	}
 }
 
-// feed returns what the changes after an LSN do to one of a build's shards, as far as about so many bytes of runs go.
+// feed returns what the changes after an LSN do to one of a build's shards, as far as about so many bytes of batches go.
 func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed {
-	feed := &wire.Feed{After: after, Through: m.state.Lsn, Floor: m.state.Floor}
+	feed := &wire.Feed{After: after, Through: m.state.Lsn, Resolved: m.state.Resolved}
 	if m.skipped(after) {
 		// The index shard has changes that the table has not, and must be rebuilt.
 		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
 	}
 	from := max(after, b.scan.Start)
-	if from >= max(m.lastEffect[to], m.openedAt) {
+	if from >= max(m.lastMutation[to], m.openedAt) {
 		return feed
 	}
 	if from < m.state.Trimmed {
@@ -77,23 +77,23 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	}
 	read := 0
 	collect := func(stored []byte) {
-		var run wire.Run
-		wire.MustReread(&run, stored[runHeaderBytes:])
-		for _, e := range run.Effects {
+		var batch wire.ChangeBatch
+		wire.MustReread(&batch, stored[batchHeaderBytes:])
+		for _, e := range batch.Mutations {
 			if e.Shard == to && e.Version > from {
-				feed.Effects = append(feed.Effects, e.CloneVT())
+				feed.Mutations = append(feed.Mutations, e.CloneVT())
 			}
 		}
 		read += len(stored)
 	}
 	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
 		if collect(value); read > limit {
-			feed.Through, feed.Floor, feed.More = binary.BigEndian.Uint64(key[1:]), nil, true
+			feed.Through, feed.Resolved, feed.More = binary.BigEndian.Uint64(key[1:]), nil, true
 		}
 		return !feed.More
 	})
-	if !feed.More && len(m.run) > 0 {
-		collect(m.run)
+	if !feed.More && len(m.batch) > 0 {
+		collect(m.batch)
 	}
 	return feed
 }
@@ -103,7 +103,7 @@ func (m *machine) trim(through uint64) {
 	if through <= s.Trimmed || through > s.Lsn {
 		return
 	}
-	m.storeRun()
+	m.storeBatch()
 	// Ranges that only touch are far cheaper for the engine than ones that overlap.
 	m.space.DeleteRange(changeKey(nil, s.Trimmed+1), changeKey(nil, through+1))
 	s.Trimmed, s.LogStart = through, s.LogEnd

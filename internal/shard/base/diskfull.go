@@ -24,7 +24,7 @@ func (l *leader) noRoom(c *wire.Commit) *api.Error {
 	if l.term.Now() >= l.indexDisksFullUntil {
 		return nil
 	}
-	for _, e := range c.Effects {
+	for _, e := range c.Mutations {
 		if full := l.indexFullDisk(e.Shard); blocks(full) {
 			return l.diskIsFull(full)
 		}

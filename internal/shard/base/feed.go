@@ -83,7 +83,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == req.From {
 		// The next push still follows on from the last, for it may overtake this reply.
-		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Floor: l.state.Floor}
+		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved}
 	} else {
 		// Twice what has been logged since the last fetch, or a shard that is behind might never catch up.
 		limit := min(max(2*(l.state.LogEnd-f.logEnd), usualBytesRead), maxBytesRead)
@@ -109,16 +109,16 @@ func (l *leader) feedOf(b *build, to uint32) *feed {
 }
 
 // push sends the change that was just applied to its subscribers.
-func (l *leader) push(effects []*wire.Effect) {
-	for _, first := range effects {
+func (l *leader) push(mutations []*wire.Mutation) {
+	for _, first := range mutations {
 		f := l.feeds[first.Shard]
 		if f == nil || f.subscriber.Node == 0 || f.sent == l.state.Lsn {
 			continue
 		}
 		to := f.subscriber
-		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Floor: l.state.Floor, Effects: effects}
-		if len(effects) > 1 {
-			feed.Effects = slices.DeleteFunc(slices.Clone(effects), func(e *wire.Effect) bool { return e.Shard != first.Shard })
+		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations}
+		if len(mutations) > 1 {
+			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}
 		f.sent, f.pushed = l.state.Lsn, f.pushed+feed.SizeVT()
 		if f.pushed > subscriptionBytes || l.term.Now()-f.fetchedAt > subscriptionTime {

@@ -81,11 +81,11 @@ func (l *leader) Tick() {
 	l.followCatalog()
 	l.startScans()
 	l.trimLog(now)
-	l.expireResults(now)
+	l.expireIdempotencyRecords(now)
 }
 
 func (l *leader) Report(r *wire.Report) {
-	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), Results: l.results()}
+	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
 	r.Base.Tombstones = l.state.Tombstones.Permanent
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})

@@ -99,7 +99,7 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 }
 
 // mark calls done once an entry is marked, or need not be, or the caller has gone.
-func (l *leader) mark(w *write, leave *wire.Effect, f *feed, done func()) {
+func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	if l.term.Now() >= f.markUntil || w.req.Answered() {
 		w.cover(f, 0)
 		done()

@@ -10,14 +10,14 @@
 // is applied, a commit counts only in the term that made it, and a leader starts
 // only after all earlier terms: so nothing can come between the read and the apply.
 //
-//	machine.go, changelog.go, results.go   the replicated state
+//	machine.go, changelog.go, idempotency.go   the replicated state
 //	checksum.go  the form in which replicas compare it
 //	tombstones.go, spans.go   what keeps a late try from taking effect twice
 //	reader.go    reads, on any replica
 //	leader.go    requests, and upkeep
 //	records.go   the records that the leader last used, in memory
 //	write.go     a write, from latch to commit
-//	effects.go   what a write does to each index
+//	mutations.go   what a write does to each index
 //	feed.go      shipping changes to index shards
 //	lease.go     leave marks, and the leases that rest on them
 //	pressure.go  slowing writes for an index shard that is behind
@@ -44,12 +44,12 @@ import (
 
 // The first byte of each key in the space.
 const (
-	changePrefix = 'c' // + the last LSN of a run → its changes
-	tablePrefix  = 'd' // → api.Table
-	resultPrefix = 'i' // + epoch + request → wire.Result
-	recordPrefix = 'r' // + key → wire.Stored
+	changePrefix      = 'c' // + the last LSN of a batch → its changes
+	tablePrefix       = 'd' // → api.Table
+	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
+	recordPrefix      = 'r' // + key → wire.Stored
 
-	timestampedPrefix = 't' // + a request with a timestamped id → its tombstone, a wire.Result
+	timestampedPrefix = 't' // + a request with a timestamped id → its tombstone, a wire.IdempotencyRecord
 	tombstonePrefix   = 'u' // + any other request → the same
 )
 
@@ -75,22 +75,22 @@ type machine struct {
 	table   *api.Table // nil until defined
 	builds  []*build
 
-	// No change after this LSN has an effect on the index shard. For a shard
+	// No change after this LSN has a mutation on the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.
-	lastEffect map[uint32]uint64
-	openedAt   uint64
+	lastMutation map[uint32]uint64
+	openedAt     uint64
 
 	// The changes that are not yet in the space, and the last one's LSN.
-	run    []byte
-	runEnd uint64
+	batch    []byte
+	batchEnd uint64
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
 	decoded    wire.BaseCommand
 	committed  wire.Commit
 	stored     wire.Stored
-	outcome    wire.Result
-	change     wire.Run
+	outcome    wire.IdempotencyRecord
+	change     wire.ChangeBatch
 }
 
 // build is an index that this shard keeps.
@@ -107,7 +107,7 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
 	options.Retention = cmp.Or(options.Retention, defaultRetention)
 	options.MaxTombstones = cmp.Or(options.MaxTombstones, defaultMaxTombstones)
-	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastEffect: map[uint32]uint64{}}
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastMutation: map[uint32]uint64{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
@@ -119,18 +119,18 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 }
 
 func (m *machine) State() []byte {
-	m.storeRun()
+	m.storeBatch()
 	return wire.Encode(m.state)
 }
 
-// Begin raises the floor past every attempt of an earlier leader.
+// Begin raises the resolved watermark past every attempt of an earlier leader.
 // In a new era it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term uint64) {
-	if shard.Era(term) > shard.Era(m.state.Floor.GetTerm()) {
+	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
 		m.state.Skips = append(m.state.Skips, m.state.Lsn)
 		m.state.Lsn += skippedLSNs
 	}
-	m.state.Floor = &wire.Attempt{Term: term}
+	m.state.Resolved = &wire.Attempt{Term: term}
 }
 
 // Apply returns a commit that took effect, which is valid until the next call.
@@ -155,7 +155,7 @@ func (m *machine) Apply(data []byte) any {
 	case c.Trim != 0:
 		m.trim(c.Trim)
 	case c.Age:
-		m.ageResults()
+		m.ageIdempotencyRecords()
 	case c.Tombstone != nil:
 		m.keepTombstone(c.Tombstone.Request, c.Tombstone.Result)
 	case c.DropTombstones:
@@ -168,11 +168,11 @@ func (m *machine) Apply(data []byte) any {
 
 // commit reports whether the attempt took effect. If not, it never will.
 func (m *machine) commit(c *wire.Commit) bool {
-	floor := m.state.Floor
-	if c.Attempt.Term != floor.Term || c.Attempt.Before(floor) {
+	resolved := m.state.Resolved
+	if c.Attempt.Term != resolved.Term || c.Attempt.Before(resolved) {
 		return false
 	}
-	m.state.Floor = &wire.Attempt{Term: floor.Term, Sequence: max(floor.Sequence, c.Floor)}
+	m.state.Resolved = &wire.Attempt{Term: resolved.Term, Sequence: max(resolved.Sequence, c.Resolved)}
 	if c.TableVersion != m.table.Version {
 		return false
 	}
@@ -193,7 +193,7 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	m.appendChange(c)
 	if len(c.Request) > 0 {
-		m.keepResult(c)
+		m.keepIdempotencyRecord(c)
 	}
 	return true
 }

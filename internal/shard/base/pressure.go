@@ -24,7 +24,7 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 		return 0, err
 	}
 	var backlog time.Duration
-	for _, e := range c.Effects {
+	for _, e := range c.Mutations {
 		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTrust {
 			backlog = max(backlog, f.backlog)
 		}

@@ -37,8 +37,8 @@ func (r reader) load(key []byte) []byte {
 // beyondAll saves a read: keys often rise with time, and the engine is as slow to miss as to find.
 func (m *machine) beyondAll(key []byte) bool { return bytes.Compare(key, m.state.LastKey) > 0 }
 
-// Foresee knows of the records that are not in memory. A request that is wrong names none.
-func (l *leader) Foresee(req *shard.Request) func(kv.Reader) {
+// Prefetch knows of the records that are not in memory. A request that is wrong names none.
+func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	var missing [][]byte
 	want := func(key []byte, err error) {
 		if _, cached := l.records.Get(key); err == nil && !cached && !l.beyondAll(key) {

@@ -40,7 +40,7 @@ func (m *machine) tombstoneKey(request []byte) []byte {
 	return m.key
 }
 
-func (m *machine) keepTombstone(request []byte, result *wire.Result) {
+func (m *machine) keepTombstone(request []byte, result *wire.IdempotencyRecord) {
 	t := m.state.Tombstones
 	if micros, ok := timestampOf(request); ok {
 		t.Spans = addSpan(t.Spans, micros, micros)
@@ -54,12 +54,12 @@ func (m *machine) keepTombstone(request []byte, result *wire.Result) {
 	m.set(m.tombstoneKey(request), withoutRecord(result))
 }
 
-func withoutRecord(r *wire.Result) *wire.Result {
-	return &wire.Result{Version: r.Version, Refusal: r.Refusal, Fingerprint: r.Fingerprint}
+func withoutRecord(r *wire.IdempotencyRecord) *wire.IdempotencyRecord {
+	return &wire.IdempotencyRecord{Version: r.Version, Refusal: r.Refusal, Fingerprint: r.Fingerprint}
 }
 
 // tombstone returns a request's tombstone, or nil. It reads only if there can be one.
-func (m *machine) tombstone(request []byte) *wire.Result {
+func (m *machine) tombstone(request []byte) *wire.IdempotencyRecord {
 	t := m.state.Tombstones
 	possible := len(request) > 0 && bytes.Compare(request, t.LastPermanent) <= 0
 	if micros, ok := timestampOf(request); ok {
@@ -68,7 +68,7 @@ func (m *machine) tombstone(request []byte) *wire.Result {
 	if !possible {
 		return nil
 	}
-	return m.readResult(m.tombstoneKey(request))
+	return m.readIdempotencyRecord(m.tombstoneKey(request))
 }
 
 // dropTombstones drops those whose results had expired at the last drop.
@@ -107,7 +107,7 @@ func (l *leader) fromTheFuture(request []byte) bool {
 }
 
 // repeat answers a try whose id has a result, and reports whether it still needs the latch.
-func (l *leader) repeat(w *write, request []byte, result *wire.Result) bool {
+func (l *leader) repeat(w *write, request []byte, result *wire.IdempotencyRecord) bool {
 	answer := func() {
 		if result.Fingerprint == schema.Fingerprint(w.WriteRequest) {
 			l.answer(w, result)

@@ -57,14 +57,14 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 		return err
 	}
 	entry := w.repair.Entry
-	effect, _ := b.placed(w.key, now) // An unindexable record keeps no entry.
-	if effect.GetShard() != entry.Shard || !bytes.Equal(effect.Key, entry.Key) {
-		effect = &wire.Effect{Op: wire.Effect_DELETE, Shard: entry.Shard, Key: entry.Key, RecordAt: entry.RecordAt}
+	mutation, _ := b.placed(w.key, now) // An unindexable record keeps no entry.
+	if mutation.GetShard() != entry.Shard || !bytes.Equal(mutation.Key, entry.Key) {
+		mutation = &wire.Mutation{Op: wire.Mutation_DELETE, Shard: entry.Shard, Key: entry.Key, RecordAt: entry.RecordAt}
 	} else if b.Definition.Unique {
 		// While the entry was missing, another record may have taken the value.
-		w.claims = append(w.claims, effect)
+		w.claims = append(w.claims, mutation)
 	}
-	w.commit.Effects = append(w.commit.Effects, effect)
+	w.commit.Mutations = append(w.commit.Mutations, mutation)
 	return nil
 }
 

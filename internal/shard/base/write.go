@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// A claim is given up after this long, since it holds back the floor.
+// A claim is given up after this long, since it holds back the resolved watermark.
 const claimTimeout = 3 * time.Second
 
 // write is one request on its way through the leader:
@@ -29,22 +29,22 @@ type write struct {
 	repair *wire.Repair
 
 	commit *wire.Commit
-	// The effects that need a claim, in the order of their builds. Since every
+	// The mutations that need a claim, in the order of their builds. Since every
 	// write claims in that order, no two can wait for each other.
-	claims []*wire.Effect
-	// The effects for which an intent may have been placed.
-	intended []*wire.Effect
-	// The effects that need a leave mark, and how each was dealt with.
+	claims []*wire.Mutation
+	// The mutations for which an intent may have been placed.
+	intended []*wire.Mutation
+	// The mutations that need a leave mark, and how each was dealt with.
 	leaves []leaving
 	covers []cover
 }
 
 type leaving struct {
-	effect *wire.Effect
-	feed   *feed
+	mutation *wire.Mutation
+	feed     *feed
 }
 
-func (w *write) intend(e *wire.Effect) {
+func (w *write) intend(e *wire.Mutation) {
 	if !slices.Contains(w.intended, e) {
 		w.intended = append(w.intended, e)
 	}
@@ -88,7 +88,7 @@ func (l *leader) begin(w *write) bool {
 		return false
 	}
 	request := requestOf(w.RequestId, w.key)
-	if result := l.result(request); result != nil {
+	if result := l.idempotencyRecord(request); result != nil {
 		return l.repeat(w, request, result)
 	}
 	if err := l.tooLate(request, w.Retry); err != nil {
@@ -159,7 +159,7 @@ func (l *leader) evaluate(w *write) *api.Error {
 		}
 	}
 	for _, b := range l.builds {
-		if err := l.addEffects(w, b, old); err != nil {
+		if err := l.addMutations(w, b, old); err != nil {
 			return err
 		}
 	}
@@ -177,7 +177,7 @@ func (l *leader) placeIntents(w *write) {
 		leaves, left := w.leaves, len(w.leaves)
 		w.leaves = nil
 		for _, leave := range leaves {
-			l.mark(w, leave.effect, leave.feed, func() {
+			l.mark(w, leave.mutation, leave.feed, func() {
 				if left--; left == 0 {
 					l.placeIntents(w)
 				}
@@ -206,7 +206,7 @@ func (l *leader) claim(w *write) {
 	})
 }
 
-func intentFor(e *wire.Effect, w *write) *wire.Request {
+func intentFor(e *wire.Mutation, w *write) *wire.Request {
 	return &wire.Request{Op: &wire.Request_Intent{Intent: &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: w.commit.Attempt}}}
 }
 
@@ -214,7 +214,7 @@ func intentFor(e *wire.Effect, w *write) *wire.Request {
 func (l *leader) abort(w *write, why *api.Error) {
 	c := &wire.Commit{Attempt: w.commit.Attempt, TableVersion: w.commit.TableVersion, Refusal: why}
 	for _, e := range w.intended {
-		c.Effects = append(c.Effects, &wire.Effect{Shard: e.Shard, Op: wire.Effect_RELEASE, Key: e.Key, RecordAt: e.RecordAt})
+		c.Mutations = append(c.Mutations, &wire.Mutation{Shard: e.Shard, Op: wire.Mutation_RELEASE, Key: e.Key, RecordAt: e.RecordAt})
 	}
 	if w.mustLog() && final(why) {
 		c.Request, c.Fingerprint, c.Retry, c.FutureId = w.commit.Request, w.commit.Fingerprint, true, w.commit.FutureId
@@ -233,12 +233,12 @@ func final(err *api.Error) bool {
 }
 
 // decide proposes the attempt's end. Commands apply in order, so it can carry
-// the floor past every attempt that has been proposed.
+// the resolved watermark past every attempt that has been proposed.
 func (l *leader) decide(w *write) {
 	c := w.commit
 	l.live = slices.DeleteFunc(l.live, func(other *write) bool { return other == w })
-	if c.Floor = l.lastSequence + 1; len(l.live) > 0 {
-		c.Floor = l.live[0].commit.Attempt.Sequence
+	if c.Resolved = l.lastSequence + 1; len(l.live) > 0 {
+		c.Resolved = l.live[0].commit.Attempt.Sequence
 	}
 	w.req.Proposed = w.req.Proposed || c.Op != wire.Commit_ABORT
 	l.propose(&wire.BaseCommand{Commit: c}, func(result any) { l.decided(w, result) })
@@ -263,17 +263,17 @@ func (l *leader) decided(w *write, result any) {
 			return
 		}
 	case c.Refusal != nil && len(c.Request) == 0:
-		l.push(c.Effects)
+		l.push(c.Mutations)
 		w.req.Fail(c.Refusal)
 	default:
-		l.push(c.Effects)
+		l.push(c.Mutations)
 		l.answer(w, l.resultOf(c))
 	}
 	l.unlatch(w)
 }
 
 // answer gives a logged result, which needs no confirmation.
-func (l *leader) answer(w *write, result *wire.Result) {
+func (l *leader) answer(w *write, result *wire.IdempotencyRecord) {
 	if result.Refusal != nil {
 		refusal := result.Refusal.CloneVT()
 		refusal.Logged = true

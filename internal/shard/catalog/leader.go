@@ -97,8 +97,8 @@ func (l *leader) Serve(r *shard.Request) {
 	}
 }
 
-// Foresee has nothing to tell, since the catalog is in memory.
-func (*leader) Foresee(*shard.Request) func(kv.Reader) { return nil }
+// Prefetch has nothing to tell, since the catalog is in memory.
+func (*leader) Prefetch(*shard.Request) func(kv.Reader) { return nil }
 
 func (l *leader) Tick() {
 	l.timers.tick(l.term.Now())

@@ -70,10 +70,10 @@ func (m *machine) entriesOf(value []byte) (entries []entry) {
 	return entries
 }
 
-// applyEffect writes a change or a chunk's entry, unless something newer is
+// applyMutation writes a change or a chunk's entry, unless something newer is
 // there. That takes a read only if something newer may be.
-func (m *machine) applyEffect(source int, e *wire.Effect, mayBeStale bool) {
-	if e.Op == wire.Effect_RELEASE || mayBeStale && m.newestVersion(source, e.Key) >= e.Version {
+func (m *machine) applyMutation(source int, e *wire.Mutation, mayBeStale bool) {
+	if e.Op == wire.Mutation_RELEASE || mayBeStale && m.newestVersion(source, e.Key) >= e.Version {
 		return
 	}
 	m.state.Newest[source] = max(m.state.Newest[source], e.Version)
@@ -82,7 +82,7 @@ func (m *machine) applyEffect(source int, e *wire.Effect, mayBeStale bool) {
 	}
 	m.key = entryKey(m.key[:0], e.Key)
 	m.value = binary.AppendUvarint(m.value[:0], e.Version)
-	if e.Op == wire.Effect_PUT {
+	if e.Op == wire.Mutation_PUT {
 		m.value = append(binary.AppendUvarint(m.value, uint64(e.RecordAt)), e.Fields...)
 		m.space.Set(m.key, m.value)
 		return
@@ -112,7 +112,7 @@ func (m *machine) applyChunk(source int, chunk *wire.Chunk) {
 	}
 	overtaken := m.raceOf(source).noteChunk(chunk)
 	for _, e := range chunk.Entries {
-		m.applyEffect(source, e, overtaken(e.Key))
+		m.applyMutation(source, e, overtaken(e.Key))
 	}
 	if chunk.Done {
 		m.state.ScanEnds[source] = chunk.Lsn + 1

@@ -11,7 +11,7 @@ import (
 )
 
 // Most queries want one end of a value: its newest or its oldest. A leader keeps
-// those ends in memory, and every effect that is shown updates them, so they are
+// those ends in memory, and every mutation that is shown updates them, so they are
 // exact. Besides saving the engine's seeks, this steps over a queue's deleted
 // keys once instead of at every query.
 
@@ -52,9 +52,9 @@ type row struct {
 
 func newHeads(limit cache.Size) *heads { return &heads{young: map[string]*ends{}, limit: limit} }
 
-// apply keeps the heads of an effect's value exact.
-func (hs *heads) apply(e *wire.Effect) {
-	if e.Op == wire.Effect_RELEASE {
+// apply keeps the heads of a mutation's value exact.
+func (hs *heads) apply(e *wire.Mutation) {
+	if e.Op == wire.Mutation_RELEASE {
 		return
 	}
 	if e.SortAt == 0 { // A repair's delete does not say where its value ends.
@@ -150,7 +150,7 @@ func (h *head) search(key []byte) int {
 	})
 }
 
-func (h *head) apply(e *wire.Effect) {
+func (h *head) apply(e *wire.Mutation) {
 	if h.beyond(e.Key) {
 		return
 	}
@@ -158,7 +158,7 @@ func (h *head) apply(e *wire.Effect) {
 	if at < len(h.rows) && bytes.Equal(h.key(h.rows[at]), e.Key) {
 		h.remove(at)
 	}
-	if e.Op == wire.Effect_PUT {
+	if e.Op == wire.Mutation_PUT {
 		h.insert(at, entry{key: e.Key, recordAt: int(e.RecordAt), fields: e.Fields})
 	}
 	for len(h.rows) > maxHeadRows || h.live > maxHeadBytes {

@@ -36,19 +36,19 @@ func leading(headBytes int) rig {
 
 func keyAt(value, n int) []byte { return fmt.Appendf(nil, "%04d%05d", value, n) }
 
-// change shows an effect, which stays in the intake until it is logged.
-func (m rig) change(op wire.Effect_Op, key []byte, size int) {
-	e := &wire.Effect{Op: op, Key: key, SortAt: 4, RecordAt: 4, Version: 1, Fields: bytes.Repeat([]byte{byte(size)}, size)}
-	m.plain.applyEffect(0, e, false)
+// change shows a mutation, which stays in the intake until it is logged.
+func (m rig) change(op wire.Mutation_Op, key []byte, size int) {
+	e := &wire.Mutation{Op: op, Key: key, SortAt: 4, RecordAt: 4, Version: 1, Fields: bytes.Repeat([]byte{byte(size)}, size)}
+	m.plain.applyMutation(0, e, false)
 	m.heads.apply(e)
-	m.indexer.pending = append(m.indexer.pending, &piece{feed: &wire.Feed{Effects: []*wire.Effect{e}}})
+	m.indexer.pending = append(m.indexer.pending, &piece{feed: &wire.Feed{Mutations: []*wire.Mutation{e}}})
 	m.indexer.taken++
 }
 
 func (m rig) logSome(rng *rand.Rand) {
 	x := m.indexer
 	for range rng.IntN(x.taken + 1) {
-		m.applyEffect(0, x.pending[0].feed.Effects[0], false)
+		m.applyMutation(0, x.pending[0].feed.Mutations[0], false)
 		x.pending, x.taken = x.pending[1:], x.taken-1
 	}
 }
@@ -88,15 +88,15 @@ func TestHeadsAgreeWithAPlainScan(t *testing.T) {
 			filling := step/700 != 1
 			switch key := keyAt(value, rng.IntN(span)); {
 			case rng.IntN(200) == 0:
-				m.change(wire.Effect_PUT, key, rng.IntN(maxHeadBytes*5/4))
+				m.change(wire.Mutation_PUT, key, rng.IntN(maxHeadBytes*5/4))
 			case rng.IntN(20) == 0:
 				m.logSome(rng)
 			case rng.IntN(20) == 0:
-				m.change(wire.Effect_RELEASE, key, 0)
+				m.change(wire.Mutation_RELEASE, key, 0)
 			case rng.IntN(8) == 0 == filling:
-				m.change(wire.Effect_DELETE, key, 0)
+				m.change(wire.Mutation_DELETE, key, 0)
 			default:
-				m.change(wire.Effect_PUT, key, rng.IntN(40))
+				m.change(wire.Mutation_PUT, key, rng.IntN(40))
 			}
 			if rng.IntN(4) > 0 {
 				continue
@@ -125,7 +125,7 @@ func TestAValueThatOutgrowsItsHeadLosesNoRows(t *testing.T) {
 		m, p := leading(1<<20), wholeValue(0, descending)
 		m.bothWays(p) // The head now holds the whole value.
 		for n := range 2 * maxHeadRows {
-			m.change(wire.Effect_PUT, keyAt(0, n), 1)
+			m.change(wire.Mutation_PUT, keyAt(0, n), 1)
 		}
 		if cached, plain := m.bothWays(p); !sameRows(cached, plain) {
 			t.Errorf("descending=%v: %d of %d rows", descending, len(cached), len(plain))
@@ -140,7 +140,7 @@ func TestHeadsStayWithinTheirBoundAsValuesGrow(t *testing.T) {
 		m.bothWays(wholeValue(value, true))
 	}
 	for n := range 20 * values {
-		m.change(wire.Effect_PUT, keyAt(n%values, n), 200)
+		m.change(wire.Mutation_PUT, keyAt(n%values, n), 200)
 	}
 	held := 0
 	for _, generation := range []map[string]*ends{m.heads.young, m.heads.old} {

@@ -73,10 +73,10 @@ func (t *tally) add(value []byte, n int) {
 	}
 }
 
-func (h *heat) noteChanges(effects []*wire.Effect) {
-	h.changes += len(effects)
-	for _, e := range effects {
-		if e.Op == wire.Effect_PUT {
+func (h *heat) noteChanges(mutations []*wire.Mutation) {
+	h.changes += len(mutations)
+	for _, e := range mutations {
+		if e.Op == wire.Mutation_PUT {
 			h.puts.add(e.Key[:e.SortAt], 1)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	fetchTimeout   = 2 * time.Second
 	// A fetch that did not help is repeated no sooner than this.
 	refetchPause = 20 * time.Millisecond
-	// A checkpoint that moved with no effect here is logged this often.
+	// A checkpoint that moved with no mutation here is logged this often.
 	saveInterval = 5 * time.Second
 )
 
@@ -41,7 +41,7 @@ type indexer struct {
 // source is what the leader knows of one base shard.
 //
 // Invariant: the logged checkpoint <= proposed <= received, and no change in
-// (proposed, received] has an effect here.
+// (proposed, received] has a mutation here.
 type source struct {
 	position int
 	shard    uint32
@@ -199,17 +199,17 @@ func (x *indexer) take(position int, feed *wire.Feed, proof *stamp) {
 		s.inStep, s.pausedUntil = false, x.term.Now()+urgentInterval
 	default:
 		x.noteMore(s, feed.More)
-		fresh := feed.Effects
+		fresh := feed.Mutations
 		for len(fresh) > 0 && fresh[0].Version <= s.received {
 			fresh = fresh[1:]
 		}
-		if failpoint.Skip("index-effects") {
+		if failpoint.Skip("index-mutations") {
 			fresh = nil // Plants drift.
 		}
 		s.received = max(s.received, feed.Through)
 		x.heat.noteChanges(fresh)
-		logged := len(fresh) > 0 || x.intents.anyBelow(position, feed.Floor)
-		x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received, Effects: fresh, Floor: feed.Floor}, proof, logged)
+		logged := len(fresh) > 0 || x.intents.anyBelow(position, feed.Resolved)
+		x.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received, Mutations: fresh, Resolved: feed.Resolved}, proof, logged)
 	}
 	x.chase(s)
 }

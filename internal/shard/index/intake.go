@@ -23,7 +23,7 @@ const (
 	// Queries see at most about so many effects that are not yet applied.
 	maxTakenEffects = 2048
 	// So few changes are no backlog, however slow the machine has just been.
-	fewEffects = 32
+	fewMutations = 32
 )
 
 // intake is the queue of feeds between the network and the log, in order of
@@ -35,10 +35,10 @@ type intake struct {
 	proposed, taken int
 	takenEffects    int
 	bytes           int
-	effects         int
+	mutations       int
 	allowed         float64 // under Options.MaxChangesPerSecond
-	drained         int     // effects applied since the last tick
-	rate            float64 // effects a second, while there was a queue
+	drained         int     // mutations applied since the last tick
+	rate            float64 // mutations a second, while there was a queue
 	tickedAt        time.Duration
 	movedAt         time.Duration // the last tick that saw the log move, or nothing wait for it
 	backlog         time.Duration
@@ -68,7 +68,7 @@ func (x *indexer) enqueue(s *source, feed *wire.Feed, proof *stamp, logged bool)
 		s.proposed = feed.Through
 	}
 	p := &piece{source: s, feed: feed, proof: proof, logged: logged, size: feed.SizeVT(), arrived: x.term.Now()}
-	x.pending, x.bytes, x.effects = append(x.pending, p), x.bytes+p.size, x.effects+len(feed.Effects)
+	x.pending, x.bytes, x.mutations = append(x.pending, p), x.bytes+p.size, x.mutations+len(feed.Mutations)
 	s.queued++
 	x.takeIn()
 }
@@ -78,8 +78,8 @@ func (x *indexer) takeIn() {
 	for x.taken < len(x.pending) && x.takenEffects < maxTakenEffects && (x.options.MaxChangesPerSecond == 0 || x.allowed > 0) {
 		p := x.pending[x.taken]
 		x.taken++
-		x.takenEffects += len(p.feed.Effects)
-		x.allowed -= float64(len(p.feed.Effects))
+		x.takenEffects += len(p.feed.Mutations)
+		x.allowed -= float64(len(p.feed.Mutations))
 		if !x.unique() {
 			x.show(p)
 		}
@@ -116,12 +116,12 @@ func (x *indexer) popUnlogged() {
 }
 
 func (x *indexer) pop() {
-	p, effects := x.pending[0], len(x.pending[0].feed.Effects)
+	p, mutations := x.pending[0], len(x.pending[0].feed.Mutations)
 	x.pending[0], x.pending = nil, x.pending[1:]
 	x.proposed--
 	x.taken--
 	x.movedAt = x.tickedAt
-	x.bytes, x.effects, x.takenEffects, x.drained = x.bytes-p.size, x.effects-effects, x.takenEffects-effects, x.drained+effects
+	x.bytes, x.mutations, x.takenEffects, x.drained = x.bytes-p.size, x.mutations-mutations, x.takenEffects-mutations, x.drained+mutations
 	if x.unique() {
 		x.show(p)
 	} else if !p.source.inStep {
@@ -158,7 +158,7 @@ func (x *indexer) tickIntake(now time.Duration) {
 		x.skipStall(now)
 		return
 	}
-	if x.effects > fewEffects {
+	if x.mutations > fewMutations {
 		x.backlog = max(now-x.pending[0].arrived-shard.TickInterval, 0) // The first tick is spent on purpose.
 	}
 	if x.backlog < shard.TickInterval || elapsed == 0 {
@@ -169,7 +169,7 @@ func (x *indexer) tickIntake(now time.Duration) {
 		x.rate += (rate - x.rate) / 4
 	}
 	if x.backlog > urgentInterval && x.rate > 0 {
-		x.backlog = time.Duration(float64(x.effects) / x.rate * float64(time.Second))
+		x.backlog = time.Duration(float64(x.mutations) / x.rate * float64(time.Second))
 	}
 	for _, s := range x.feeds {
 		if s.behindSince != 0 && now-s.behindSince < 2*healthyLag && s.queued > 0 {

@@ -45,17 +45,17 @@ func (in *intents) place(source int, intent *wire.Intent) {
 	}
 }
 
-// end removes the intent on an effect's entry, unless a later attempt placed it.
-func (in *intents) end(source int, e *wire.Effect) {
+// end removes the intent on a mutation's entry, unless a later attempt placed it.
+func (in *intents) end(source int, e *wire.Mutation) {
 	in.remove(source, func(i *wire.Intent) bool { return bytes.Equal(i.Key, e.Key) && !e.Attempt.Before(i.Attempt) })
 }
 
-func (in *intents) endBelow(source int, floor *wire.Attempt) {
-	in.remove(source, func(i *wire.Intent) bool { return i.Attempt.Before(floor) })
+func (in *intents) endBelow(source int, resolved *wire.Attempt) {
+	in.remove(source, func(i *wire.Intent) bool { return i.Attempt.Before(resolved) })
 }
 
-func (in *intents) anyBelow(source int, floor *wire.Attempt) bool {
-	return slices.ContainsFunc(in.bySource[source], func(i *wire.Intent) bool { return i.Attempt.Before(floor) })
+func (in *intents) anyBelow(source int, resolved *wire.Attempt) bool {
+	return slices.ContainsFunc(in.bySource[source], func(i *wire.Intent) bool { return i.Attempt.Before(resolved) })
 }
 
 func (in *intents) remove(source int, ended func(*wire.Intent) bool) {
@@ -82,14 +82,14 @@ type verdict int
 
 const (
 	placed verdict = iota
-	// Its attempt is below the floor, so it was decided long ago.
+	// Its attempt is below the resolved watermark, so it was decided long ago.
 	stale
 	// Another record has an entry or a claim for the value.
 	blocked
 )
 
 func (m *machine) applyIntent(source int, intent *wire.Intent) verdict {
-	if intent.Attempt.Before(m.floor(source)) {
+	if intent.Attempt.Before(m.resolved(source)) {
 		return stale
 	}
 	if len(m.rivals(intent)) > 0 {

@@ -23,7 +23,7 @@
 //	query.go     a query's way, and its tokens
 //	gather.go    merging the buckets of a spread value
 //	share.go     one answer for identical queries, and relays
-//	foresee.go   what a request will read from the engine
+//	prefetch.go   what a request will read from the engine
 //	inspect.go   showing entries to whoever verifies them
 //	heat.go      finding the values that need spreading, or relays
 package index
@@ -156,7 +156,7 @@ func (m *machine) define(table *api.Table) {
 	}
 	m.space.Set([]byte{tablePrefix}, wire.Encode(table))
 	s, n := m.state, len(table.Ranges)
-	s.Checkpoints, s.FloorTerms, s.FloorSequences, s.ScanEnds = make([]uint64, n), make([]uint64, n), make([]uint64, n), make([]uint64, n)
+	s.Checkpoints, s.ResolvedTerms, s.ResolvedSequences, s.ScanEnds = make([]uint64, n), make([]uint64, n), make([]uint64, n), make([]uint64, n)
 	s.Newest = make([]uint64, n)
 	m.adopt(table)
 	for _, frozen := range m.index.Frozen {
@@ -193,26 +193,26 @@ func (m *machine) applyFeed(source int, feed *wire.Feed) bool {
 	if feed.After > s.Checkpoints[source] {
 		return false
 	}
-	for _, e := range feed.Effects {
+	for _, e := range feed.Mutations {
 		if e.Version > s.Checkpoints[source] {
 			if s.ScanEnds[source] == 0 {
 				m.raceOf(source).noteChange(e)
 			}
-			m.applyEffect(source, e, e.Version < s.Newest[source])
+			m.applyMutation(source, e, e.Version < s.Newest[source])
 			m.intents.end(source, e)
 			s.Changes++
 		}
 	}
 	s.Checkpoints[source] = max(s.Checkpoints[source], feed.Through)
-	if m.floor(source).Before(feed.Floor) {
-		s.FloorTerms[source], s.FloorSequences[source] = feed.Floor.Term, feed.Floor.Sequence
-		m.intents.endBelow(source, feed.Floor)
+	if m.resolved(source).Before(feed.Resolved) {
+		s.ResolvedTerms[source], s.ResolvedSequences[source] = feed.Resolved.Term, feed.Resolved.Sequence
+		m.intents.endBelow(source, feed.Resolved)
 	}
 	return true
 }
 
-func (m *machine) floor(source int) *wire.Attempt {
-	return &wire.Attempt{Term: m.state.FloorTerms[source], Sequence: m.state.FloorSequences[source]}
+func (m *machine) resolved(source int) *wire.Attempt {
+	return &wire.Attempt{Term: m.state.ResolvedTerms[source], Sequence: m.state.ResolvedSequences[source]}
 }
 
 // covers reports whether the source's scan is done, and the checkpoint has reached its last chunk.

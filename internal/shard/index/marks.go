@@ -26,8 +26,8 @@ func (x *indexer) endMarks(s *source, feed *wire.Feed) {
 	if len(x.marks.bySource[s.position]) == 0 {
 		return
 	}
-	for _, e := range feed.Effects {
+	for _, e := range feed.Mutations {
 		x.marks.end(s.position, e)
 	}
-	x.marks.endBelow(s.position, feed.Floor)
+	x.marks.endBelow(s.position, feed.Resolved)
 }

@@ -103,14 +103,14 @@ func (l *leader) recycle(pg page) {
 
 // noteArrivals keeps P3 across rounds. A token's record may move from ahead of
 // a reading to behind it, and would then be in no round though it always matched.
-func (l *leader) noteArrivals(source uint32, effects []*wire.Effect) {
+func (l *leader) noteArrivals(source uint32, mutations []*wire.Mutation) {
 	l.readings = slices.DeleteFunc(l.readings, func(r *reading) bool { return r.checking == 0 || r.req.Answered() })
 	for _, r := range l.readings {
 		if !slices.ContainsFunc(r.plan.positions, func(at token.Position) bool { return at.Shard == source }) {
 			continue
 		}
-		for _, e := range effects {
-			if e.Op == wire.Effect_PUT && within(e.Key, r.plan.Lo, r.plan.Hi) && !within(e.Key, r.lo, r.hi) {
+		for _, e := range mutations {
+			if e.Op == wire.Mutation_PUT && within(e.Key, r.plan.Lo, r.plan.Hi) && !within(e.Key, r.lo, r.hi) {
 				r.arrivals = append(r.arrivals, entry{key: e.Key, recordAt: int(e.RecordAt)})
 			}
 		}

@@ -31,7 +31,7 @@ func (m *machine) raceOf(source int) *race {
 	return m.races[source]
 }
 
-func (r *race) noteChange(e *wire.Effect) {
+func (r *race) noteChange(e *wire.Mutation) {
 	if len(r.racers) == maxRacers {
 		r.floor, r.racers = max(r.floor, r.racers[0].version), slices.Delete(r.racers, 0, 1)
 	}

@@ -17,15 +17,15 @@ import (
 
 // show lets queries see a piece.
 func (x *indexer) show(p *piece) {
-	for _, e := range p.feed.Effects {
+	for _, e := range p.feed.Mutations {
 		x.heads.apply(e)
 	}
 	x.endMarks(p.source, p.feed)
-	x.noteArrivals(p.source.shard, p.feed.Effects)
+	x.noteArrivals(p.source.shard, p.feed.Mutations)
 	p.source.queued--
 	x.reach(p.source, p.feed.Through, p.proof)
 	if len(x.undecided) > 0 {
-		x.undecided.wake(p.feed.Effects)
+		x.undecided.wake(p.feed.Mutations)
 	}
 	if !p.source.inStep {
 		x.chase(p.source)
@@ -38,23 +38,23 @@ func (l *leader) scanShown(lo, hi []byte, descending bool, visit func(entry) boo
 	if descending {
 		compare = func(a, b []byte) int { return bytes.Compare(b, a) }
 	}
-	var ahead []*wire.Effect
+	var ahead []*wire.Mutation
 	for _, p := range slices.Backward(l.indexer.pending[:l.indexer.taken]) {
-		for _, e := range slices.Backward(p.feed.Effects) {
-			if e.Op != wire.Effect_RELEASE && within(e.Key, lo, hi) {
+		for _, e := range slices.Backward(p.feed.Mutations) {
+			if e.Op != wire.Mutation_RELEASE && within(e.Key, lo, hi) {
 				ahead = append(ahead, e)
 			}
 		}
 	}
-	// Of each key, only the last effect is kept.
-	slices.SortStableFunc(ahead, func(a, b *wire.Effect) int { return compare(a.Key, b.Key) })
-	ahead = slices.CompactFunc(ahead, func(a, b *wire.Effect) bool { return bytes.Equal(a.Key, b.Key) })
+	// Of each key, only the last mutation is kept.
+	slices.SortStableFunc(ahead, func(a, b *wire.Mutation) int { return compare(a.Key, b.Key) })
+	ahead = slices.CompactFunc(ahead, func(a, b *wire.Mutation) bool { return bytes.Equal(a.Key, b.Key) })
 
 	going := true
 	visitAhead := func() {
 		e := ahead[0]
 		ahead = ahead[1:]
-		going = e.Op == wire.Effect_DELETE || visit(entry{key: e.Key, recordAt: int(e.RecordAt), fields: e.Fields})
+		going = e.Op == wire.Mutation_DELETE || visit(entry{key: e.Key, recordAt: int(e.RecordAt), fields: e.Fields})
 	}
 	l.scanEntries(lo, hi, descending, func(stored entry) bool {
 		replaced := false

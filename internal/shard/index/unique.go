@@ -51,8 +51,8 @@ func (l *leader) judge(req *shard.Request, source int, claim *wire.Intent, caugh
 type undecided map[string][]*wait
 
 // wake lets them see at once what has become of their values.
-func (u undecided) wake(effects []*wire.Effect) {
-	for _, e := range effects {
+func (u undecided) wake(mutations []*wire.Mutation) {
+	for _, e := range mutations {
 		waits := u[string(e.Key[:e.RecordAt])]
 		delete(u, string(e.Key[:e.RecordAt]))
 		for _, w := range waits {
@@ -78,7 +78,7 @@ func (l *leader) vacant(claim *wire.Intent) bool {
 		return false
 	}
 	return !slices.ContainsFunc(l.indexer.pending[:l.indexer.proposed], func(p *piece) bool {
-		return slices.ContainsFunc(p.feed.Effects, func(e *wire.Effect) bool { return bytes.HasPrefix(e.Key, value) })
+		return slices.ContainsFunc(p.feed.Mutations, func(e *wire.Mutation) bool { return bytes.HasPrefix(e.Key, value) })
 	})
 }
 

@@ -81,7 +81,7 @@ func TestAnIndexRefusesQueriesUntilItCoversEverySource(t *testing.T) {
 }
 
 func TestABuildResumesThroughCrashesOnBothSides(t *testing.T) {
-	s := begin(t, func(s *story) { s.baseOptions.ChunkRows = 2 })
+	s := begin(t, func(s *scenario) { s.baseOptions.ChunkRows = 2 })
 	ids := s.openMany(26)
 	orders := s.startBuild(fourShards())
 	for round := 0; !orders.covered(); round++ {
@@ -93,8 +93,8 @@ func TestABuildResumesThroughCrashesOnBothSides(t *testing.T) {
 }
 
 // scanning begins a build over 26 records, two to a chunk, and counts the entries that its chunks carry.
-func scanning(t *testing.T) (s *story, orders build, ids []string, carried func() int) {
-	s = begin(t, func(s *story) { s.baseOptions.ChunkRows = 2 })
+func scanning(t *testing.T) (s *scenario, orders build, ids []string, carried func() int) {
+	s = begin(t, func(s *scenario) { s.baseOptions.ChunkRows = 2 })
 	ids = s.openMany(26)
 	seen, entries := map[*shardtest.Step]bool{}, 0
 	s.Hold(func(step *shardtest.Step) bool {
@@ -180,7 +180,7 @@ func TestAClaimGrantedBeforeTheScanFoundItsRivalHoldsUpTheBuild(t *testing.T) {
 }
 
 func TestAnIndexThatFallsOffTheChangeLogSaysSoAndIsRebuilt(t *testing.T) {
-	s := begin(t, func(s *story) { s.baseOptions.MaxLogBytes = 500 })
+	s := begin(t, func(s *scenario) { s.baseOptions.MaxLogBytes = 500 })
 	orders := s.ready(openOrders())
 	orders.shard().Crash()
 	ids := s.neighbours("ann", 30)
@@ -198,8 +198,8 @@ func TestAnIndexThatFallsOffTheChangeLogSaysSoAndIsRebuilt(t *testing.T) {
 	orders.list().gets(api.Error_SHARD_GONE)
 }
 
-// unscannedEmail begins a story in which Ann's email has yet to reach the rebuild of its index.
-func unscannedEmail(t *testing.T) (s *story, next build, release func()) {
+// unscannedEmail begins a scenario in which Ann's email has yet to reach the rebuild of its index.
+func unscannedEmail(t *testing.T) (s *scenario, next build, release func()) {
 	s = begin(t)
 	emails := s.ready(unique("email"))
 	s.signUp("ann", "a@x").succeeds()
@@ -258,10 +258,10 @@ func (x build) entryOf(id string, at int) schema.Entry {
 }
 
 // plant makes drift: the index shard logs this instead of the next change.
-func (x build) plant(write func() *call, instead func(*wire.Effect)) {
+func (x build) plant(write func() *call, instead func(*wire.Mutation)) {
 	hold := x.Hold(sent(push))
 	write().succeeds()
-	instead(hold.Await().Request.GetFeed().Effects[0])
+	instead(hold.Await().Request.GetFeed().Mutations[0])
 	hold.Release()
 	x.Run(tick)
 }
@@ -274,7 +274,7 @@ func (x build) repair(id string, at int) *call {
 
 func TestRepairsReachThePagesThatAreKeptInMemory(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
-	ignore := func(e *wire.Effect) { e.Op = wire.Effect_RELEASE }
+	ignore := func(e *wire.Mutation) { e.Op = wire.Mutation_RELEASE }
 	orders.plant(func() *call { return s.closeOrder("ann") }, ignore)
 	orders.plant(func() *call { return s.open("cat", 3) }, ignore)
 	orders.list().shows("ann", "bob")

@@ -3,7 +3,7 @@
 // by hand, and is named for what must come of it. The simulation looks for
 // orders that nobody thought of; these pin down the ones that somebody did.
 //
-//	cast_test.go     the table, its indexes, and the words that the stories use
+//	fixture_test.go  the table, its indexes, and the words that the scenarios use
 //	unique_test.go   claims, and who owns a value (P2)
 //	writes_test.go   request ids, and their results (P1)
 //	feeds_test.go    changes, tokens, lag and back-pressure (P3, P5)

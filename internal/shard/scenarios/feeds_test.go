@@ -94,7 +94,7 @@ func TestWhileIndexingIsHeldBackNothingWrongIsSaid(t *testing.T) {
 
 // The first draft counted a fetch as soon as it was answered.
 func TestLagCountsChangesThatHaveArrivedAndAreNotApplied(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.MaxChangesPerSecond = 100 })
+	s := begin(t, func(s *scenario) { s.indexOptions.MaxChangesPerSecond = 100 })
 	orders := s.ready(openOrders())
 	s.flood(5000, 100*time.Millisecond, func() {})
 	s.Run(3 * time.Second)
@@ -118,7 +118,7 @@ func TestAChangeThatWasShownAndNeverLoggedIsNotTakenForGranted(t *testing.T) {
 func TestADeposedSourceProvesNothingAboutLag(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
-	s.Hold(confirmations(s.home("ann")))
+	s.Hold(barriers(s.home("ann")))
 	s.Run(3 * time.Second)
 	s.expect(orders.list().lag() >= 3*time.Second, "an unconfirmed source counts as current")
 
@@ -196,7 +196,7 @@ func TestTheChangeLogIsTrimmedOnceEveryIndexHasIt(t *testing.T) {
 }
 
 // flood opens orders at a steady rate, and returns the writes.
-func (s *story) flood(perSecond int, d time.Duration, each func()) (writes []*call) {
+func (s *scenario) flood(perSecond int, d time.Duration, each func()) (writes []*call) {
 	for end := s.Now() + d; s.Now() < end; s.Run(moment) {
 		for range perSecond / 100 {
 			writes = append(writes, s.open(fmt.Sprint("order", s.Now(), len(writes)), len(writes)))
@@ -207,7 +207,7 @@ func (s *story) flood(perSecond int, d time.Duration, each func()) (writes []*ca
 }
 
 func TestASlowIndexRefusesWritesBeforeItsLagPassesTwoSeconds(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.MaxChangesPerSecond = 100 })
+	s := begin(t, func(s *scenario) { s.indexOptions.MaxChangesPerSecond = 100 })
 	orders := s.ready(openOrders())
 	writes := s.flood(300, 8*time.Second, func() {
 		lag := orders.shard().Report().Index.GetLagMs()
@@ -236,7 +236,7 @@ func TestADeadSourceThrottlesNobody(t *testing.T) {
 }
 
 func TestAnIndexShardThatDiesWithABacklogThrottlesNobody(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.MaxChangesPerSecond = 100 })
+	s := begin(t, func(s *scenario) { s.indexOptions.MaxChangesPerSecond = 100 })
 	orders := s.ready(openOrders())
 	s.flood(2000, 100*time.Millisecond, func() {})
 	s.Run(500 * time.Millisecond)

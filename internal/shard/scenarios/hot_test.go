@@ -79,7 +79,7 @@ func TestASpreadValuesPageWaitsForEveryBucketAndReportsTheWorstLag(t *testing.T)
 }
 
 func TestOnlyAHotValueIsSpread(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
+	s := begin(t, func(s *scenario) { s.indexOptions.HotRate = 150 })
 	orders := s.ready(fourShards())
 	spreads := orders.spreads
 	s.flood(100, 4*time.Second, func() {})
@@ -95,7 +95,7 @@ func TestOnlyAHotValueIsSpread(t *testing.T) {
 }
 
 func TestCatchingUpIsNotMistakenForHeat(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.HotRate = 150 })
+	s := begin(t, func(s *scenario) { s.indexOptions.HotRate = 150 })
 	orders := s.ready(fourShards())
 	s.open("ann", 1).succeedsAtOnce()
 	held := s.Hold(changes)
@@ -112,7 +112,7 @@ func TestAUniqueValueIsNeverSpread(t *testing.T) {
 }
 
 func TestAValueIsSpreadAtAnyRateThatItsShardCannotTake(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.MaxChangesPerSecond, s.indexOptions.HotRate = 200, 1e6 })
+	s := begin(t, func(s *scenario) { s.indexOptions.MaxChangesPerSecond, s.indexOptions.HotRate = 200, 1e6 })
 	orders := s.ready(fourShards())
 	s.flood(100, 3*time.Second, func() {})
 	s.expect(len(orders.spreads()) == 0, "a value was spread although its shard kept up")
@@ -128,7 +128,7 @@ func bucketRead(r *wire.Request) bool { return r.GetBucket() != nil }
 func relayed(r *wire.Request) bool    { return r.GetRelay() != nil }
 
 // spreadOverFour returns once the writers know.
-func spreadOverFour(t *testing.T) (*story, build) {
+func spreadOverFour(t *testing.T) (*scenario, build) {
 	s := begin(t)
 	orders := s.ready(fourShards())
 	orders.spread(4).succeeds()
@@ -203,7 +203,7 @@ func TestAQueryDoesNotShareAPageThatWasBegunBeforeItCame(t *testing.T) {
 }
 
 func TestAMuchReadValueHasRelaysForAsLongAsThatLasts(t *testing.T) {
-	s := begin(t, func(s *story) { s.indexOptions.HotReads = 1000 })
+	s := begin(t, func(s *scenario) { s.indexOptions.HotReads = 1000 })
 	orders := s.ready(fourShards())
 	ids, relay := s.openMany(3), orders.bucket(doc(`"merchant":1`), 1)
 	read := func(at *shardtest.Shard, perSecond int) (relays uint32) {

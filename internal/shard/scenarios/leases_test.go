@@ -8,8 +8,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// twoOrders begins a story with Ann's and Bob's orders in a ready index.
-func twoOrders(t *testing.T, def *api.IndexDefinition) (*story, build) {
+// twoOrders begins a scenario with Ann's and Bob's orders in a ready index.
+func twoOrders(t *testing.T, def *api.IndexDefinition) (*scenario, build) {
 	s := begin(t)
 	s.open("ann", 1).succeeds()
 	s.open("bob", 2).succeeds()
@@ -156,7 +156,7 @@ func TestNoLeaseIsGrantedWhileAnUnmarkedCommitIsInFlight(t *testing.T) {
 	undecided := s.Hold(commits(s.home("ann")))
 	closing := s.closeOrder("ann")
 	undecided.Await()
-	s.expect(orders.intents() == 0, "the story needs an unmarked commit")
+	s.expect(orders.intents() == 0, "the scenario needs an unmarked commit")
 	s.Run(3 * time.Second)
 
 	s.Hold(changes)
@@ -178,7 +178,7 @@ func TestALeaseHoldsOnlyOnceItsChangesAreApplied(t *testing.T) {
 
 func TestAnIndexLeaderThatMayBeDeposedAnswersNoPageWhateverItsLeases(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
-	s.Hold(confirmations(orders.shard()))
+	s.Hold(barriers(orders.shard()))
 	orders.list().gets(api.Error_UNAVAILABLE)
 }
 
@@ -217,9 +217,9 @@ func TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce(t *testing.T) {
 }
 
 func TestAMarkThatDiedWithItsLeaderLetsNoRowThrough(t *testing.T) {
-	for name, step := range map[string]func(*story) steps{
-		"while its commit is in flight":  func(s *story) steps { return commits(s.home("ann")) },
-		"while its answer is on the way": func(*story) steps { return answered(intent) },
+	for name, step := range map[string]func(*scenario) steps{
+		"while its commit is in flight":  func(s *scenario) steps { return commits(s.home("ann")) },
+		"while its answer is on the way": func(*scenario) steps { return answered(intent) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, orders := twoOrders(t, openOrders())
@@ -239,7 +239,7 @@ func TestAMarkThatDiedWithItsLeaderLetsNoRowThrough(t *testing.T) {
 // A leader that cannot confirm may have a successor, with a lease from an earlier leader of the source.
 func TestAMarkCountsOnlyOnceItsLeaderIsConfirmed(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
-	round := s.Hold(confirmations(orders.shard()))
+	round := s.Hold(barriers(orders.shard()))
 	closing := s.closeOrder("ann")
 	closing.waits(tick)
 	round.Release()

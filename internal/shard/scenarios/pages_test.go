@@ -26,7 +26,7 @@ func (x build) pageThrough(q *api.QueryRequest, between func()) (ids []string) {
 }
 
 // openMany opens orders a, b, c and so on, at times 1, 2, 3.
-func (s *story) openMany(n int) (ids []string) {
+func (s *scenario) openMany(n int) (ids []string) {
 	for i := range n {
 		ids = append(ids, string(rune('a'+i)))
 		s.open(ids[i], i+1).succeedsAtOnce()

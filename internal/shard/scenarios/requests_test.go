@@ -15,7 +15,7 @@ const (
 	expiry = 3 * retention
 )
 
-func shortRetention(s *story) { s.baseOptions.Retention = retention }
+func shortRetention(s *scenario) { s.baseOptions.Retention = retention }
 
 func under(id []byte, w *api.WriteRequest, retry bool) *api.WriteRequest {
 	w.RequestId, w.Retry = id, retry
@@ -23,7 +23,7 @@ func under(id []byte, w *api.WriteRequest, retry bool) *api.WriteRequest {
 }
 
 // timestamped draws an id by a clock that is off by skew.
-func (s *story) timestamped(skew time.Duration) []byte {
+func (s *scenario) timestamped(skew time.Duration) []byte {
 	return schema.TimestampedID(uint64(s.Wall().Add(skew).UnixMicro()), 0)
 }
 
@@ -91,7 +91,7 @@ func TestAWrongClockCostsOthersNoRetryAndItselfNoWrite(t *testing.T) {
 }
 
 func TestTombstonesOfTimestampedIDsAreBoundedAndTheirTriesStayRefused(t *testing.T) {
-	s := begin(t, shortRetention, func(s *story) { s.baseOptions.MaxTombstones = 2 })
+	s := begin(t, shortRetention, func(s *scenario) { s.baseOptions.MaxTombstones = 2 })
 	oldest := s.timestamped(0)
 	for range 12 {
 		s.write("ann", under(s.timestamped(0), putOf("ann", `"n":1`), true)).succeeds()

@@ -52,14 +52,14 @@ func TestAnUnindexableRecordKeepsItsIndexFromBecomingReady(t *testing.T) {
 }
 
 func TestANewLeaderKnowsOfTheUnindexableRecordsBehindItsCursor(t *testing.T) {
-	s := begin(t, func(s *story) { s.baseOptions.ChunkRows = 1 })
+	s := begin(t, func(s *scenario) { s.baseOptions.ChunkRows = 1 })
 	s.put("ann", `"email":["a@x"]`).succeeds()
 	for _, id := range s.neighbours("ann", 5) {
 		s.signUp(id, id).succeeds()
 	}
 	emails := s.startBuild(unique("email"))
 	s.RunUntil(func() bool { keys, _ := emails.unindexable(); return len(keys) > 0 })
-	s.expect(!emails.scansEnded(), "the scan has ended too soon for this story")
+	s.expect(!emails.scansEnded(), "the scan has ended too soon for this scenario")
 	s.home("ann").FailOver()
 	s.RunUntil(emails.scansEnded)
 	s.Run(5 * time.Second)

@@ -11,14 +11,14 @@ import (
 // stepsOfASignUp are all that lie between Ann's request and the index's entry.
 var stepsOfASignUp = []struct {
 	name      string
-	held      func(s *story, emails build) steps
+	held      func(s *scenario, emails build) steps
 	committed bool
 }{
-	{"the claim is on its way", func(*story, build) steps { return sent(intent) }, false},
-	{"the claim is proposed", func(_ *story, x build) steps { return commits(x.shard()) }, false},
-	{"the grant is on its way", func(*story, build) steps { return answered(intent) }, false},
-	{"the commit is proposed", func(s *story, _ build) steps { return commits(s.home("ann")) }, false},
-	{"the change is on its way", func(*story, build) steps { return sent(push) }, true},
+	{"the claim is on its way", func(*scenario, build) steps { return sent(intent) }, false},
+	{"the claim is proposed", func(_ *scenario, x build) steps { return commits(x.shard()) }, false},
+	{"the grant is on its way", func(*scenario, build) steps { return answered(intent) }, false},
+	{"the commit is proposed", func(s *scenario, _ build) steps { return commits(s.home("ann")) }, false},
+	{"the change is on its way", func(*scenario, build) steps { return sent(push) }, true},
 }
 
 func TestABaseLeaderDiesAtEveryStepOfASignUp(t *testing.T) {
@@ -114,7 +114,7 @@ func TestAClaimIsNeverDroppedForItsAge(t *testing.T) {
 	s.signUp("bob", "a@x").gets(api.Error_DUPLICATE)
 }
 
-func TestALaterCommitDoesNotRaiseTheFloorPastALiveClaim(t *testing.T) {
+func TestALaterCommitDoesNotRaiseTheWatermarkPastALiveClaim(t *testing.T) {
 	s := begin(t)
 	s.ready(unique("email"))
 	granted := s.Hold(answered(intent))
@@ -284,7 +284,7 @@ func TestOnlyAConfirmedLeaderSaysThatNobodyHasAnEmail(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))
 	s.signUp("ann", "a@x").succeedsAtOnce()
-	s.Hold(confirmations(emails.shard()))
+	s.Hold(barriers(emails.shard()))
 	emails.lookUp("a@x").shows("ann")
 	emails.lookUp("b@x").gets(api.Error_UNAVAILABLE)
 

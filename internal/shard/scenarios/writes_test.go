@@ -42,7 +42,7 @@ func TestTheLatchOutlastsItsCallersDeadline(t *testing.T) {
 
 func TestADeposedLeaderNeitherReadsNorRefuses(t *testing.T) {
 	s := begin(t)
-	hold := s.Hold(confirmations(s.home("ann")))
+	hold := s.Hold(barriers(s.home("ann")))
 	read, refused := s.get("ann"), s.delete("ann")
 	s.home("ann").Elect()
 	hold.Release()

@@ -121,7 +121,7 @@ func (s *Stage) RunUntil(done func() bool) {
 	s.t.Helper()
 	for limit := s.now + time.Minute; !done(); s.next() {
 		if s.now > limit || len(s.timers)+len(s.pending) == 0 {
-			s.t.Fatal("what the story waits for never happens")
+			s.t.Fatal("what the scenario waits for never happens")
 		}
 	}
 }

@@ -28,8 +28,8 @@ const (
 	ok      = api.Error_UNSPECIFIED
 )
 
-// story has one table with three base shards. Ann, Bob and Cat each live on one of their own.
-type story struct {
+// scenario has one table with three base shards. Ann, Bob and Cat each live on one of their own.
+type scenario struct {
 	*shardtest.Stage
 	t         *testing.T
 	table     *api.Table
@@ -40,9 +40,9 @@ type story struct {
 	indexOptions index.Options
 }
 
-func begin(t *testing.T, options ...func(*story)) *story {
+func begin(t *testing.T, options ...func(*scenario)) *scenario {
 	t.Parallel()
-	s := &story{t: t, table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}}, lastShard: 10}
+	s := &scenario{t: t, table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}}, lastShard: 10}
 	for _, option := range options {
 		option(s)
 	}
@@ -72,7 +72,7 @@ func (c counted) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte)
 	})
 }
 
-func (s *story) ranges(starts ...uint64) (ranges []*api.Range) {
+func (s *scenario) ranges(starts ...uint64) (ranges []*api.Range) {
 	for _, start := range starts {
 		s.lastShard++
 		ranges = append(ranges, &api.Range{Shard: s.lastShard, Start: start})
@@ -94,15 +94,15 @@ func doc(fields string, args ...any) record.Doc {
 
 func keyOf(id string) record.Doc { return doc(`"id":%q`, id) }
 
-func (s *story) hash(id string) uint64 { return schema.Hash(must(schema.Key(s.table, keyOf(id)))) }
+func (s *scenario) hash(id string) uint64 { return schema.Hash(must(schema.Key(s.table, keyOf(id)))) }
 
 // home returns the base shard that holds a record.
-func (s *story) home(id string) *shardtest.Shard {
+func (s *scenario) home(id string) *shardtest.Shard {
 	return s.Shard(s.table.Ranges[topology.Locate(s.table.Ranges, s.hash(id))].Shard)
 }
 
 // neighbours returns ids that live on the same shard as another.
-func (s *story) neighbours(of string, n int) (ids []string) {
+func (s *scenario) neighbours(of string, n int) (ids []string) {
 	for i := 0; len(ids) < n; i++ {
 		if id := fmt.Sprintf("%s-%d", of, i); s.home(id) == s.home(of) {
 			ids = append(ids, id)
@@ -111,7 +111,7 @@ func (s *story) neighbours(of string, n int) (ids []string) {
 	return ids
 }
 
-func (s *story) expect(holds bool, format string, args ...any) {
+func (s *scenario) expect(holds bool, format string, args ...any) {
 	s.t.Helper()
 	if !holds {
 		s.t.Fatalf(format, args...)
@@ -120,12 +120,12 @@ func (s *story) expect(holds bool, format string, args ...any) {
 
 // call is a client's request, which may still be under way.
 type call struct {
-	*story
+	*scenario
 	reply *wire.Reply
 }
 
-func (s *story) submit(to *shardtest.Shard, req *wire.Request) *call {
-	c := &call{story: s}
+func (s *scenario) submit(to *shardtest.Shard, req *wire.Request) *call {
+	c := &call{scenario: s}
 	to.Submit(req, timeout, func(reply *wire.Reply) { c.reply = reply })
 	return c
 }
@@ -186,7 +186,7 @@ func (c *call) lag() time.Duration {
 	return time.Duration(c.succeeds().reply.GetQuery().GetLagMs()) * time.Millisecond
 }
 
-func (s *story) write(id string, w *api.WriteRequest) *call {
+func (s *scenario) write(id string, w *api.WriteRequest) *call {
 	return s.submit(s.home(id), &wire.Request{Op: &wire.Request_Write{Write: w}})
 }
 
@@ -200,30 +200,30 @@ func try(w *api.WriteRequest, retry bool) *api.WriteRequest {
 	return w
 }
 
-func (s *story) put(id, fields string, args ...any) *call {
+func (s *scenario) put(id, fields string, args ...any) *call {
 	return s.write(id, putOf(id, fields, args...))
 }
 
-func (s *story) delete(id string) *call {
+func (s *scenario) delete(id string) *call {
 	return s.write(id, &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: keyOf(id)})
 }
 
-func (s *story) get(id string) *call {
+func (s *scenario) get(id string) *call {
 	return s.submit(s.home(id), &wire.Request{Op: &wire.Request_Get{Get: &api.GetRequest{Key: keyOf(id)}}})
 }
 
-func (s *story) signUp(id, email string) *call { return s.put(id, `"email":%q`, email) }
+func (s *scenario) signUp(id, email string) *call { return s.put(id, `"email":%q`, email) }
 
 // open makes an open order of merchant 1, and closeOrder takes it out of that list.
-func (s *story) open(id string, at int) *call {
+func (s *scenario) open(id string, at int) *call {
 	return s.put(id, `"merchant":1,"open":true,"at":%d`, at)
 }
 
-func (s *story) closeOrder(id string) *call { return s.put(id, `"merchant":1,"open":false,"at":0`) }
+func (s *scenario) closeOrder(id string) *call { return s.put(id, `"merchant":1,"open":false,"at":0`) }
 
-// build is an index. The story plays the catalog's part in its life.
+// build is an index. The scenario plays the catalog's part in its life.
 type build struct {
-	*story
+	*scenario
 	*api.Index
 }
 
@@ -236,7 +236,7 @@ func openOrders() *api.IndexDefinition {
 }
 
 // define lists a new build. The shards hear of it with the next change of state.
-func (s *story) define(def *api.IndexDefinition) build {
+func (s *scenario) define(def *api.IndexDefinition) build {
 	starts := make([]uint64, max(def.Shards, 1))
 	for i := range starts {
 		starts[i] = math.MaxUint64 / uint64(len(starts)) * uint64(i)
@@ -246,11 +246,11 @@ func (s *story) define(def *api.IndexDefinition) build {
 	return build{s, x}
 }
 
-func (s *story) startBuild(def *api.IndexDefinition) build {
+func (s *scenario) startBuild(def *api.IndexDefinition) build {
 	return s.define(def).becomes(api.Index_BUILDING)
 }
 
-func (s *story) ready(def *api.IndexDefinition) build { return s.startBuild(def).finish() }
+func (s *scenario) ready(def *api.IndexDefinition) build { return s.startBuild(def).finish() }
 
 func (x build) becomes(state api.Index_State) build {
 	x.State = state
@@ -308,7 +308,7 @@ func (x build) lookUp(value string) *call {
 	return x.query(&api.QueryRequest{Match: doc(`%q:%q`, x.Name, value)})
 }
 
-// The kinds of step that the stories hold.
+// The kinds of step that the scenarios hold.
 
 type steps = func(*shardtest.Step) bool
 
@@ -334,7 +334,7 @@ func commits(sh *shardtest.Shard) steps {
 	return func(s *shardtest.Step) bool { return s.Kind == shardtest.Commit && s.From == sh.ID }
 }
 
-func confirmations(sh *shardtest.Shard) steps {
+func barriers(sh *shardtest.Shard) steps {
 	return func(s *shardtest.Step) bool { return s.Kind == shardtest.Barrier && s.From == sh.ID }
 }
 

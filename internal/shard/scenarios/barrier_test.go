@@ -11,7 +11,7 @@ func TestAPageIsCheckedWhileItsLeaderIsConfirmedAndWaitsForBoth(t *testing.T) {
 	def.CheckOnRead = true
 	s, orders := twoOrders(t, def)
 	for _, first := range []int{0, 1} {
-		confirmation, checks := s.Hold(confirmations(orders.shard())), s.Hold(answered(check))
+		confirmation, checks := s.Hold(barriers(orders.shard())), s.Hold(answered(check))
 		page := orders.list().waits(moment)
 		s.expect(confirmation.Count() == 1 && checks.Count() == 2, "the one waits for the other")
 		releases := []func(){confirmation.Release, checks.Release}
@@ -34,7 +34,7 @@ func TestAPageThatADeposedLeaderHasReadIsNeverAnswered(t *testing.T) {
 func TestAPageDoesNotLeanOnAConfirmationThatBeganBeforeIt(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	s.Hold(changes)
-	slow := s.Hold(confirmations(orders.shard()))
+	slow := s.Hold(barriers(orders.shard()))
 	before := orders.list()
 	slow.Await()
 	round := slow.Steal()
@@ -50,7 +50,7 @@ func TestAPageDoesNotLeanOnAConfirmationThatBeganBeforeIt(t *testing.T) {
 func TestAHeldPageIsNotChangedByWhatHappensMeanwhile(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	orders.list().shows("ann", "bob") // The value is now kept in memory.
-	slow := s.Hold(confirmations(orders.shard()))
+	slow := s.Hold(barriers(orders.shard()))
 	page := orders.list()
 	round := slow.Steal() // Only the page's: a mark needs a round of its own.
 	s.closeOrder("ann").succeedsAtOnce()
@@ -65,7 +65,7 @@ func TestEveryBucketOfASpreadValueIsConfirmed(t *testing.T) {
 	def.Shards = 2
 	s, orders := twoOrders(t, def)
 	orders.spread(2).succeeds()
-	slow := s.Hold(confirmations(orders.bucket(doc(`"merchant":1`), 1)))
+	slow := s.Hold(barriers(orders.bucket(doc(`"merchant":1`), 1)))
 	page := orders.list().waits(tick)
 	slow.Release()
 	page.succeedsAtOnce().shows("ann", "bob")

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// addEffects adds what a write does to one index, and notes the intents that this needs.
-func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
+// addMutations adds what a write does to one index, and notes the intents that this needs.
+func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	c := w.commit
 	// No write makes a record unindexable, so a scan meets every one that stays so. One from
 	// before the build has no entry. It may be mended or deleted, and an index that
@@ -25,8 +25,8 @@ func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
 	if had {
 		width = b.widthOf(old, valueOf(before))
 		if !has || !bytes.Equal(before.Key, after.Key) {
-			leave := b.effect(wire.Effect_DELETE, before, width)
-			if c.Effects = append(c.Effects, leave); b.marked() {
+			leave := b.mutation(wire.Mutation_DELETE, before, width)
+			if c.Mutations = append(c.Mutations, leave); b.marked() {
 				w.leaves = append(w.leaves, leaving{leave, l.feedOf(b, leave.Shard)})
 			}
 		}
@@ -45,8 +45,8 @@ func (l *leader) addEffects(w *write, b *build, old *wire.Stored) *api.Error {
 	}
 	arrives := !had || !bytes.Equal(before.Key, after.Key)
 	if arrives || !bytes.Equal(before.Fields, after.Fields) {
-		put := b.effect(wire.Effect_PUT, after, width)
-		c.Effects = append(c.Effects, put)
+		put := b.mutation(wire.Mutation_PUT, after, width)
+		c.Mutations = append(c.Mutations, put)
 		if arrives && b.Definition.Unique {
 			w.claims = append(w.claims, put)
 		}
@@ -75,9 +75,9 @@ func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
 	return b.frozenWidth(value)
 }
 
-// placed returns the effect that puts a stored record's entry where it belongs, or nil if it has none.
+// placed returns the mutation that puts a stored record's entry where it belongs, or nil if it has none.
 // The error says why the record is unindexable.
-func (b *build) placed(key []byte, stored *wire.Stored) (*wire.Effect, *api.Error) {
+func (b *build) placed(key []byte, stored *wire.Stored) (*wire.Mutation, *api.Error) {
 	entry, ok, err := b.entry(stored.Record, key)
 	switch {
 	case err != nil:
@@ -85,16 +85,16 @@ func (b *build) placed(key []byte, stored *wire.Stored) (*wire.Effect, *api.Erro
 	case !ok:
 		return nil, nil
 	}
-	return b.effect(wire.Effect_PUT, entry, b.widthOf(stored, valueOf(entry))), nil
+	return b.mutation(wire.Mutation_PUT, entry, b.widthOf(stored, valueOf(entry))), nil
 }
 
-// effect routes an entry to its bucket.
-func (b *build) effect(op wire.Effect_Op, e schema.Entry, width uint32) *wire.Effect {
+// mutation routes an entry to its bucket.
+func (b *build) mutation(op wire.Mutation_Op, e schema.Entry, width uint32) *wire.Mutation {
 	// The hash's high bits chose the base shard, so its low bits choose the bucket.
 	bucket := int(schema.Hash(e.Key[e.RecordAt:]) % uint64(width))
-	effect := &wire.Effect{Op: op, Shard: schema.BucketShard(b.Ranges, valueOf(e), bucket), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
-	if op == wire.Effect_PUT {
-		effect.Fields = e.Fields
+	mutation := &wire.Mutation{Op: op, Shard: schema.BucketShard(b.Ranges, valueOf(e), bucket), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
+	if op == wire.Mutation_PUT {
+		mutation.Fields = e.Fields
 	}
-	return effect
+	return mutation
 }

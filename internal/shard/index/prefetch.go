@@ -10,13 +10,13 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
 
-// Foresee knows of claims, and of queries whose first rows are not in memory.
-func (l *leader) Foresee(req *shard.Request) func(kv.Reader) {
+// Prefetch knows of claims, and of queries whose first rows are not in memory.
+func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	if l.indexer == nil {
 		return nil
 	}
 	if claim := req.GetIntent(); claim != nil && l.unique() {
-		return l.foreseeOwner(claim.Key[:claim.RecordAt])
+		return l.prefetchOwner(claim.Key[:claim.RecordAt])
 	}
 	q := req.GetQuery()
 	if q == nil {
@@ -26,14 +26,14 @@ func (l *leader) Foresee(req *shard.Request) func(kv.Reader) {
 	case err != nil:
 		return nil
 	case l.unique():
-		return l.foreseeOwner(p.Value)
+		return l.prefetchOwner(p.Value)
 	default:
-		return l.foreseePage(p)
+		return l.prefetchPage(p)
 	}
 }
 
-// foreseePage leaves out what a head holds, where the engine has a queue's deleted keys.
-func (l *leader) foreseePage(p *schema.Plan) func(kv.Reader) {
+// prefetchPage leaves out what a head holds, where the engine has a queue's deleted keys.
+func (l *leader) prefetchPage(p *schema.Plan) func(kv.Reader) {
 	lo, hi, rows := p.Lo, p.Hi, p.Limit+1
 	if h := l.heads.of(p); h != nil {
 		lo, hi = slices.MaxFunc([][]byte{lo, h.lo}, bytes.Compare), slices.MinFunc([][]byte{hi, h.hi}, bytes.Compare)
@@ -49,7 +49,7 @@ func (l *leader) foreseePage(p *schema.Plan) func(kv.Reader) {
 	return readOf(lo, hi, p.Descending, rows)
 }
 
-func (m *machine) foreseeOwner(value []byte) func(kv.Reader) {
+func (m *machine) prefetchOwner(value []byte) func(kv.Reader) {
 	if _, cached := m.owners.Get(value); cached {
 		return nil
 	}

@@ -32,19 +32,19 @@ func requestOf(id, key []byte) []byte {
 }
 
 // resultOf returns the result of the commit that was just applied. It is valid until the next call.
-func (m *machine) resultOf(c *wire.Commit) *wire.Result {
-	m.outcome = wire.Result{Version: m.state.Lsn, Refusal: c.Refusal, Fingerprint: c.Fingerprint}
+func (m *machine) resultOf(c *wire.Commit) *wire.IdempotencyRecord {
+	m.outcome = wire.IdempotencyRecord{Version: m.state.Lsn, Refusal: c.Refusal, Fingerprint: c.Fingerprint}
 	if c.ReturnRecord {
 		m.outcome.Record = c.Record
 	}
 	return &m.outcome
 }
 
-func resultKey(dst []byte, epoch uint64, request []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(dst, resultPrefix), uint32(epoch)), request...)
+func idempotencyKey(dst []byte, epoch uint64, request []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(dst, idempotencyPrefix), uint32(epoch)), request...)
 }
 
-func (m *machine) keepResult(c *wire.Commit) {
+func (m *machine) keepIdempotencyRecord(c *wire.Commit) {
 	request, result := c.Request, m.resultOf(c)
 	if len(m.state.Epochs) == 0 {
 		m.state.Epochs = []*wire.Epoch{{}}
@@ -53,8 +53,8 @@ func (m *machine) keepResult(c *wire.Commit) {
 	if bytes.Compare(request, epoch.LastRequest) > 0 {
 		epoch.LastRequest = append(epoch.LastRequest[:0:0], request...)
 	}
-	epoch.Results++
-	m.key = resultKey(m.key[:0], epoch.Number, request)
+	epoch.Records++
+	m.key = idempotencyKey(m.key[:0], epoch.Number, request)
 	m.set(m.key, result)
 	if c.Retry || c.FutureId {
 		m.keepTombstone(request, result)
@@ -64,42 +64,42 @@ func (m *machine) keepResult(c *wire.Commit) {
 	}
 }
 
-// result returns what an earlier try came to, or nil. Our clients' ids rise
+// idempotencyRecord returns what an earlier try came to, or nil. Our clients' ids rise
 // with time, so a new one is usually known to be new without a read.
-func (m *machine) result(request []byte) *wire.Result {
+func (m *machine) idempotencyRecord(request []byte) *wire.IdempotencyRecord {
 	for _, epoch := range m.state.Epochs {
 		if len(request) == 0 || bytes.Compare(request, epoch.LastRequest) > 0 {
 			continue
 		}
-		m.key = resultKey(m.key[:0], epoch.Number, request)
-		if result := m.readResult(m.key); result != nil {
+		m.key = idempotencyKey(m.key[:0], epoch.Number, request)
+		if result := m.readIdempotencyRecord(m.key); result != nil {
 			return result
 		}
 	}
 	return m.tombstone(request)
 }
 
-func (m *machine) readResult(key []byte) *wire.Result {
+func (m *machine) readIdempotencyRecord(key []byte) *wire.IdempotencyRecord {
 	stored := m.space.Get(key)
 	if stored == nil {
 		return nil
 	}
-	result := &wire.Result{}
+	result := &wire.IdempotencyRecord{}
 	wire.MustReread(result, bytes.Clone(stored))
 	return result
 }
 
-func (m *machine) results() (kept uint64) {
+func (m *machine) idempotencyRecords() (kept uint64) {
 	for _, epoch := range m.state.Epochs {
-		kept += epoch.Results
+		kept += epoch.Records
 	}
 	return kept
 }
 
-// expireResults logs each minute that passes while there are results.
-func (l *leader) expireResults(now time.Duration) {
+// expireIdempotencyRecords logs each minute that passes while there are results.
+func (l *leader) expireIdempotencyRecords(now time.Duration) {
 	switch {
-	case l.results() == 0:
+	case l.idempotencyRecords() == 0:
 		l.agedAt = now
 	case now >= l.agedAt+l.options.Retention/minutesKept:
 		l.agedAt = now
@@ -111,14 +111,14 @@ func (l *leader) expireResults(now time.Duration) {
 	}
 }
 
-func (m *machine) ageResults() {
+func (m *machine) ageIdempotencyRecords() {
 	epochs := m.state.Epochs
 	newest := epochs[len(epochs)-1]
 	if newest.Minutes++; newest.Minutes < epochMinutes {
 		return
 	}
 	if epochs = append(epochs, &wire.Epoch{Number: newest.Number + 1}); len(epochs) > epochsKept {
-		m.space.DeleteRange(resultKey(nil, epochs[0].Number, nil), resultKey(nil, epochs[1].Number, nil))
+		m.space.DeleteRange(idempotencyKey(nil, epochs[0].Number, nil), idempotencyKey(nil, epochs[1].Number, nil))
 		for _, s := range epochs[0].Spans {
 			m.state.Expired = addSpan(m.state.Expired, s.First, s.Last)
 		}

@@ -36,6 +36,7 @@ func TestANodeIsReadyJustWhileSomeShardAnswersThroughIt(t *testing.T) {
 	for i, n := range nodes {
 		if !slices.Contains(frozen, i) {
 			left = append(left, i)
+			restart(t, cluster, i) // A rolling restart must get on, and no answer from before may count.
 			awaitReadyz(t, n, http.StatusOK)
 		}
 	}

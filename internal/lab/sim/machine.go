@@ -51,6 +51,8 @@ type machine struct {
 	// shortOfSpace counts the faults that fill its disk. Two exhaust it.
 	shortOfSpace int
 	wallError    time.Duration
+	// stranded, unless 0, is a shard of whose log the machine hears nothing.
+	stranded uint32
 }
 
 // disk is all that a node keeps in its folder.

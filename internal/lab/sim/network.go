@@ -92,7 +92,7 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 	frame, resets := p.withoutSilenced(bytes.Clone(frame)), l.resets
 	to.later(l.busyUntil-p.now, func() {
 		if l.resets == resets {
-			to.receive(p.node, frame)
+			to.receive(p.node, to.machine.withoutNews(frame))
 		}
 	})
 }

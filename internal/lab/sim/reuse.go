@@ -33,7 +33,15 @@ type reuser struct {
 	token    string // that of the latest write, whichever table took it
 }
 
-func (l *workload) reuseNames() {
+// maybeReuseNames prefers larger clusters. Among three machines, every majority is also the catalog's.
+func (l *workload) maybeReuseNames() {
+	percent := 50
+	if len(l.machines) <= 3 {
+		percent = 10
+	}
+	if l.calm || !l.chance(percent) {
+		return
+	}
 	r := &reuser{workload: l, emails: oneOf(l.schedule, 3, 5, 12)}
 	l.running++
 	r.createTable(func() {
@@ -102,12 +110,12 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	if index != "" {
 		req.Change = &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: trials, Index: index}}
 	}
-	shard, source := oneOf(r.schedule, ranges...).Shard, oneOf(r.schedule, r.view.TableNamed(trials).Ranges...).Shard
+	shard := oneOf(r.schedule, ranges...).Shard
 	switch n := r.rand.IntN(100); {
-	case n < 45:
+	case n < 55:
 		r.inject(0, func() { r.cutOffMajority(shard) })
-	case n < 80:
-		r.inject(0, func() { r.strand(shard, source) })
+	case n < 85:
+		r.inject(0, func() { r.strand(shard) })
 	}
 
 	dropped, eager := false, r.chance(30)
@@ -157,15 +165,32 @@ func (w *world) holders(shard uint32) (all []*machine) {
 	return all
 }
 
-// cutOffMajority lets a shard serve on, out of the catalog's reach if that can be done.
+// cutOffMajority lets a shard serve on by itself. Of a few such sides it takes the one that
+// stops least of what a drop needs besides: the catalog above all, then the table's other shards.
 func (w *world) cutOffMajority(shard uint32) {
-	all, catalog := w.holders(shard), w.holders(api.CatalogShard)
-	if len(all) == 0 {
-		return
+	harm := func(side []*machine) (sum int) {
+		for _, s := range w.view.Shards() {
+			left := slices.DeleteFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(side, m) })
+			switch {
+			case len(left) > len(s.Members)/2:
+			case s.Id == api.CatalogShard:
+				sum += 10
+			case s.Table == w.view.Shard(shard).GetTable():
+				sum++
+			}
+		}
+		return sum
 	}
-	inCatalog := func(m *machine) bool { return slices.Contains(catalog, m) }
-	others := slices.DeleteFunc(slices.Clone(all), inCatalog)
-	side := append(others, slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return !inCatalog(m) })...)[:len(all)/2+1]
+	var side []*machine
+	for range 4 {
+		all := w.holders(shard)
+		if len(all) == 0 {
+			return
+		}
+		if drawn := all[:len(all)/2+1]; side == nil || harm(drawn) < harm(side) {
+			side = drawn
+		}
+	}
 	d := between(w.schedule, time.Second, longestCutOff)
 	w.cut(fmt.Sprint(side, ", a majority of shard ", shard, ", are cut off"), d, func(from, to *machine) bool {
 		return slices.Contains(side, from) != slices.Contains(side, to)
@@ -173,19 +198,37 @@ func (w *world) cutOffMajority(shard uint32) {
 	w.faultsUntil = max(w.faultsUntil, w.now+d)
 }
 
-// strand leaves one of a shard's replicas in touch with nobody but another shard's leader, so it hears of little and can still ask.
-func (w *world) strand(shard, other uint32) {
-	all, t := w.holders(shard), w.truths[other]
-	if len(all) == 0 || t == nil || t.term == 0 {
-		return
+// strand keeps one follower from hearing of its shard's log and of the catalog, while it can still ask others.
+// A broken link seldom does that for long, since calls go round it.
+func (w *world) strand(shard uint32) {
+	leadsPart := func(m *machine) bool {
+		return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
+			t := w.truths[s.Id]
+			concerned := s.Id == api.CatalogShard || s.Table == w.view.Shard(shard).GetTable()
+			return concerned && t != nil && t.term != 0 && t.leader().machine == m
+		})
 	}
-	contact, m := t.leader().machine, all[0]
-	if m == contact {
-		m = all[len(all)-1]
+	// The drop would wait for a leader that hears nothing.
+	if all := slices.DeleteFunc(w.holders(shard), leadsPart); len(all) > 0 {
+		m, d := all[0], between(w.schedule, time.Second, longest)
+		w.note("for %v: %s hears nothing of the catalog, or of the log of shard %d", d, m, shard)
+		m.stranded = shard
+		w.during(d, func() { m.stranded = 0 })
 	}
-	w.cut(fmt.Sprint(m, " reaches only ", contact), between(w.schedule, time.Second, longest), func(from, to *machine) bool {
-		return (from == m || to == m) && from != contact && to != contact
+}
+
+// withoutNews takes from a frame what a machine with a stranded replica must not hear.
+func (m *machine) withoutNews(data []byte) []byte {
+	if m.stranded == 0 {
+		return data
+	}
+	var frame wire.Frame
+	wire.MustDecode(&frame, data)
+	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
+		news := e.GetRequest().GetCatalog() != nil || e.GetReply().GetCatalog() != nil
+		return e.ToShard == 0 && news || e.ToShard == m.stranded && e.GetRaft() != nil
 	})
+	return wire.Encode(&frame)
 }
 
 // visitor is a client beside one machine, which finds its shards by name as the real one does.

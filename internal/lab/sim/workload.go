@@ -134,9 +134,7 @@ func (l *workload) start(within time.Duration) {
 	maybe(30, func() { l.spread(l.open) })
 	maybe(30, func() { l.spread(l.byCustomer) })
 	maybe(10, func() { l.dropIndex(oneOf(l.schedule, l.byCustomer, l.byHandle)) })
-	if !l.calm && l.chance(25) {
-		l.reuseNames()
-	}
+	l.maybeReuseNames()
 }
 
 func (l *workload) spread(x *shopIndex) {

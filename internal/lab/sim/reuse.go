@@ -28,9 +28,8 @@ const (
 // reuser is the operator who does that. It makes one change at a time.
 type reuser struct {
 	*workload
-	emails   int
-	visitors []*visitor
-	token    string // that of the latest write, whichever table took it
+	emails int
+	token  string // that of the latest write, whichever table took it
 }
 
 // maybeReuseNames prefers larger clusters. Among three machines, every majority is also the catalog's.
@@ -48,7 +47,6 @@ func (l *workload) maybeReuseNames() {
 		for i, m := range l.machines {
 			l.running++
 			v := &visitor{reuser: r, client: l.newClient(fmt.Sprint("v", i)), home: m, seen: l.view, refresh: oneOf(l.schedule, 100, 100, 5)}
-			r.visitors = append(r.visitors, v)
 			v.loop()
 		}
 		r.next()
@@ -94,7 +92,7 @@ func (r *reuser) createTable(done func()) {
 
 // createIndex varies the definition, so that the old index's answers are wrong for the new one.
 func (r *reuser) createIndex(done func()) {
-	def := &api.IndexDefinition{Partition: []string{"email"}, Unique: r.chance(60), Shards: uint32(between(r.schedule, 1, 2))}
+	def := &api.IndexDefinition{Partition: []string{"email"}, Unique: r.chance(70), Shards: uint32(between(r.schedule, 1, 2))}
 	if r.chance(25) {
 		def.Where = fields{"kind": "a"}.Encode()
 	}
@@ -110,15 +108,15 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	if index != "" {
 		req.Change = &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: trials, Index: index}}
 	}
-	shard := oneOf(r.schedule, ranges...).Shard
-	switch n := r.rand.IntN(100); {
-	case n < 55:
-		r.inject(0, func() { r.cutOffMajority(shard) })
-	case n < 85:
-		r.inject(0, func() { r.strand(shard) })
+	// Only in a unique index does a follower answer.
+	x := topology.IndexNamed(r.view.TableNamed(trials), index)
+	if x.GetState() == api.Index_READY && x.Definition.Unique && r.chance(50) {
+		r.inject(0, func() { r.strand(oneOf(r.schedule, x.Ranges...).Shard) })
+	} else if r.chance(70) {
+		r.inject(0, func() { r.cutOffMajority(oneOf(r.schedule, ranges...).Shard) })
 	}
 
-	dropped, eager := false, r.chance(30)
+	before, dropped, eager := r.view, false, r.chance(30)
 	begun := func() bool {
 		table := r.view.TableNamed(trials)
 		return table.GetDropping() || index != "" && topology.Dropping(topology.IndexNamed(table, index))
@@ -127,7 +125,7 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 		r.change(req, func(call history.Call) *history.Op { return history.Drop(call, trials, index, nil) }, func() {
 			r.stats.Drops++
 			dropped = true
-			r.rush()
+			r.rush(before)
 		})
 		r.once(func() bool { return dropped || eager && begun() }, func() {
 			r.after(between(r.schedule, 0, oneOf(r.schedule, 10*time.Millisecond, time.Second)), func() {
@@ -137,11 +135,17 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	})
 }
 
-// rush has every visitor make a few calls at once, for what outlives a drop may not do so for long.
-func (r *reuser) rush() {
-	for _, v := range slices.Repeat(r.visitors, 4) {
-		r.running++
-		v.visit(func() { r.running-- })
+// rush has a client beside each machine make some calls at once by a copy of the catalog
+// from before a drop. What outlives a drop may not do so for long, nor on more than one replica.
+func (r *reuser) rush(before *topology.View) {
+	finish := func() { r.running-- }
+	for i, m := range r.machines {
+		for n := range min(r.emails, 5) {
+			v := &visitor{reuser: r, client: r.newClient(fmt.Sprint("r", i)), home: m, seen: before}
+			r.running += 2
+			v.lookUp(fields{"email": fmt.Sprint("e", n)}, finish)
+			v.visit(finish)
+		}
 	}
 }
 
@@ -210,7 +214,8 @@ func (w *world) strand(shard uint32) {
 	}
 	// The drop would wait for a leader that hears nothing.
 	if all := slices.DeleteFunc(w.holders(shard), leadsPart); len(all) > 0 {
-		m, d := all[0], between(w.schedule, time.Second, longest)
+		m, d := all[0], between(w.schedule, 2*time.Second, longest)
+		w.faultsUntil = max(w.faultsUntil, w.now+d)
 		w.note("for %v: %s hears nothing of the catalog, or of the log of shard %d", d, m, shard)
 		m.stranded = shard
 		w.during(d, func() { m.stranded = 0 })
@@ -263,7 +268,7 @@ func (v *visitor) visit(next func()) {
 	case n < 55:
 		v.get(&api.GetRequest{Table: trials, Key: key.Encode()}, next)
 	default:
-		v.query(&api.QueryRequest{Table: trials, Index: trialIndex, Match: email.Encode(), Tokens: strings.Fields(v.token)}, next)
+		v.lookUp(email, next)
 	}
 }
 
@@ -339,7 +344,8 @@ func (v *visitor) get(req *api.GetRequest, done func()) {
 	})
 }
 
-func (v *visitor) query(req *api.QueryRequest, done func()) {
+func (v *visitor) lookUp(match fields, done func()) {
+	req := &api.QueryRequest{Table: trials, Index: trialIndex, Match: match.Encode(), Tokens: strings.Fields(v.token)}
 	locate := func(t *api.Table) (uint32, *api.Error) {
 		x, refusal := topology.ServingIndex(t, trialIndex)
 		if refusal != nil {

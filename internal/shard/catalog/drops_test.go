@@ -163,3 +163,21 @@ func TestARevocationNamesTheNodesThatMayStillAcceptTheKey(t *testing.T) {
 	}
 	w.refused(w.ask(revoke()).Error, api.Error_NOT_FOUND)
 }
+
+func TestAShardThatIsGivenUpNoLongerHoldsUpADrop(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	w.holdBase()
+	drop := w.dropTable("orders")
+	giveUp := func(members []*api.Member) {
+		w.pending(drop, "shard 2 ")
+		lost := &wire.Lost{}
+		for _, m := range members {
+			lost.Replicas = append(lost.Replicas, m.Replica)
+		}
+		w.do(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+	}
+	giveUp(w.view().Shard(2).Members[:1])
+	w.run(time.Minute)
+	giveUp(w.view().Shard(2).Members)
+	w.do(drop)
+}

@@ -255,9 +255,7 @@ func (v *visitor) loop() {
 }
 
 func (v *visitor) visit(next func()) {
-	if p := v.home.process; p != nil && p.host.View().Version > v.seen.Version && v.chance(v.refresh) {
-		v.seen = p.host.View()
-	}
+	v.refreshWith(v.refresh)
 	key, email := fields{"id": v.rand.Int64N(trialKeys)}, fields{"email": fmt.Sprint("e", v.rand.IntN(v.emails))}
 	switch n := v.rand.IntN(100); {
 	case n < 30:
@@ -269,6 +267,12 @@ func (v *visitor) visit(next func()) {
 		v.get(&api.GetRequest{Table: trials, Key: key.Encode()}, next)
 	default:
 		v.lookUp(email, next)
+	}
+}
+
+func (v *visitor) refreshWith(percent int) {
+	if p := v.home.process; p != nil && p.host.View().Version > v.seen.Version && v.chance(percent) {
+		v.seen = p.host.View()
 	}
 }
 
@@ -330,6 +334,7 @@ func (v *visitor) write(req *api.WriteRequest, tries int, done func()) {
 			return
 		}
 		req.Retry = true
+		v.refreshWith(30) // The real client too doubts its copy once a shard keeps failing.
 		v.after(v.upTo(400*time.Millisecond), func() { v.write(req, tries-1, done) })
 	})
 }

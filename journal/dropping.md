@@ -1,0 +1,55 @@
+# Dropping a table or an index
+
+**The problem.** Shards serve without the catalog, and that is a promise. So a shard that is cut off together with some clients
+goes on serving a table that the catalog has dropped. The first version waited 5 s for such a shard (2 s for an index's), and then freed the name.
+An attack from outside cut two nodes of five off, dropped the table and made it again: the small side acknowledged writes that were never seen again.
+We had taken the timeout for kindness to an operator whose node is down. But down and cut off look the same.
+
+## Options
+
+None of these differs in the cost of a read or a write, except the second, so we chose by argument and measured no alternative.
+
+| Option | |
+|---|---|
+| A longer timeout | Loses the same writes in a longer partition. |
+| Each shard holds a lease from the catalog, and a drop waits it out | A drop always ends. But writes would stop when the catalog does, and lean on clocks. |
+| Free the name at once, and have requests carry the table's id | They do, in effect: they name a shard. But a client on the small side has the old id, and nothing there can tell it so. |
+| Acknowledge at once, and hold back only the name | The old table takes writes after "dropped". They are lost, however fairly, and its records can still be read. |
+| **Wait for a fence in every shard's log** | Chosen. A drop can stay pending for as long as a partition lasts, and a shard that is lost for good needs `give-up`. |
+
+## What the wait brought with it
+
+- **What to say meanwhile.** We first meant to keep `not_found` for a table that is being dropped. Then one client hears that its record is gone, and a later one on the other side
+  reads it: no order of events explains both. So it is `unavailable`, and the drop takes effect when the table leaves the catalog.
+- **Which error.** A pending drop is `outcome_unknown`, the one code that does not say "nothing was written", and that every client already retries. The catalog answers after 5 s,
+  or half the caller's time, so that the shards' numbers arrive before the caller gives up. That timeout decides nothing.
+- **Followers have no fence.** Any replica answers a unique lookup that hits, and a minority may never get the entry. Confirming each hit would cost every login a round.
+  Instead the read that a hit makes anyway names its build, for two or three bytes, and the base shard's fence does for both.
+- **The `duplicate` from a dropped index** had two ways. The timeout could acknowledge a drop before a base shard had heard of it. And a second `DELETE`, sent after a lost reply,
+  got `not_found` at once. We do not know which the attack met. The index shard itself was right each time: another record did have the value.
+- **Rebuilds** leave an old build behind, whose shards may not have heard. A drop of the name has to wait for those too.
+- **API keys** have no log to fence: each node judges by its own copy. So a revocation waits until every node has saved it, and otherwise names those that have not.
+  A node that is restored from an old disk still accepts the key until it hears from the catalog.
+
+## What is left
+
+- Results of request ids go with their table. A write that the old table took, and that is retried or held up until the name has been used again, is written to the new table too.
+  The Go client refuses that within one call. Across calls it would take the table's id in the retry, which a caller whose reply was lost does not have. The checker allows it.
+- While the base shards log an index's removal one by one, one may accept a shared value and another later refuse one. Both answers are true of the records, and the drop is not yet acknowledged.
+- An index cannot be dropped while a base shard of its table has no copy left. The table can.
+
+## Giving the disk back
+
+A dropped space is one range deletion, which waited in a memtable that nothing flushed. A flush alone brought 183 MiB down to 63 MiB, and left half in a test
+where spaces share tables. With a compaction of the dropped ranges after it, nothing was left. It is skipped if it would free under a fiftieth of the engine, since a replica that moves away
+is dropped the same way, under load. We did not measure what it costs a busy node. Pebble's `Excise` would cost less, but takes the keys from open snapshots too, and a replica may still be sending one.
+
+## Testing
+
+The checker assigns each call to a lifetime of its name by the call's times alone (`lifetimes.go`). The simulation's clients had always used the newest catalog, which no client behind a partition has,
+so those of the reused table use their own node's copy. Each planted bug was caught by the random schedules:
+
+see `-planted` in `internal/lab/sim`.
+
+The follower's bug hid for thousands of seeds from a fault that only cut links, probably because a node's heartbeats go round a broken link. It took a fault that keeps the news itself from one node,
+and clients that ask every replica the moment that a drop is acknowledged.

@@ -1,0 +1,231 @@
+package rejoin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// TestScenarios plays each file in testdata; -rewrite records the outputs. Replicas are letters, and
+// a list of them is a word, such as abc. A process is named after its replica: a, or a2 for a twin.
+//
+//	start abc                   these are the voters, and each has a process that has forgotten nothing
+//	set P... [FACT...]          what processes have on disk, or hear from the catalog: see process.set
+//	down [abc]                  whose nodes seem to be down
+//	recover P [nonce=] [damaged] [former-end=]
+//	ask P Q [late]              P's question reaches Q. The answer reaches P at once, or else at "deliver P"
+//	ask-node P q view=          the node of q, which has not heard of it, is asked in its place
+//	tell P Q                    Q merges P's vector
+//	give-up P q version=        P hears that an operator has given q up
+//	vote P last=                whether P may vote for such a log
+//	heeds P Q                   whether P takes Q's messages
+//	show P...                   how they stand now, and whom they ask
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &scenario{processes: map[string]*process{}}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string { return s.step(t, d) })
+	})
+}
+
+type scenario struct {
+	founders  []*api.Member
+	processes map[string]*process
+	down      string
+}
+
+// process stands in for package replica.
+type process struct {
+	*State
+	Facts
+	name  string
+	term  uint64
+	start Start
+	late  []*wire.RejoinAnswer
+}
+
+func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
+	var words []string
+	values := map[string]string{}
+	for _, arg := range d.CmdArgs {
+		if len(arg.Vals) == 0 {
+			words = append(words, arg.Key)
+		} else {
+			values[arg.Key] = arg.Vals[0]
+		}
+	}
+	switch d.Cmd {
+	case "start":
+		s.founders = members(words[0])
+		return ""
+	case "down":
+		s.down = strings.Join(words, "")
+		return ""
+	case "set":
+		for _, name := range words {
+			s.process(name).set(t, values)
+		}
+		return ""
+	case "show":
+		var lines []string
+		for _, name := range words {
+			p := s.process(name)
+			lines = append(lines, p.advance()+list("; asks ", p.ToAsk(p.Facts)))
+		}
+		return strings.Join(lines, "\n")
+	}
+
+	p := s.process(words[0])
+	switch d.Cmd {
+	case "recover":
+		p.start.Nonce, p.start.Damaged = number(values["nonce"]), d.HasArg("damaged")
+		if d.HasArg("former-end") {
+			end := position(values["former-end"])
+			p.start.FormerEnd = &wire.LogEnd{Term: end.Term, Index: end.Index}
+		}
+		p.Recover(p.start)
+	case "ask":
+		other := s.process(words[1])
+		p.late = append(p.late, other.answer(p))
+		if d.HasArg("late") {
+			return ""
+		}
+		p.deliver(len(p.late) - 1)
+	case "deliver":
+		p.deliver(0)
+	case "ask-node":
+		absent := replica(words[1])
+		if number(values["view"]) >= p.ListedBy(p.Facts, absent) {
+			return "no answer"
+		}
+		p.Answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true, Damaged: true})
+	case "tell":
+		other := s.process(words[1])
+		other.Merge(p.self, p.Vector())
+		return other.advance()
+	case "give-up":
+		p.GiveUp(replica(words[1]), number(values["version"]))
+		if p.InRaft() && p.MustRecover(p.Group, p.start.Changes) {
+			p.Recover(p.start)
+		}
+	case "vote":
+		return fmt.Sprint(p.MayVoteFor(position(values["last"])))
+	case "heeds":
+		return fmt.Sprint(p.InRaft() && p.Hash() == s.process(words[1]).Hash())
+	default:
+		t.Fatalf("%s: unknown command", d.Pos)
+	}
+	return p.advance()
+}
+
+// process returns the one of a name. A new one has the disk that a founder starts with.
+func (s *scenario) process(name string) *process {
+	if s.processes[name] == nil {
+		s.processes[name] = &process{name: name, term: 1, State: Resume(replica(name), nil), Facts: Facts{
+			Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
+			Down: func(node uint32) bool { return strings.Contains(s.down, letter(uint64(node))) },
+		}}
+	}
+	return s.processes[name]
+}
+
+// set takes a version along with a group or a plan. It serves as the group's index too.
+func (p *process) set(t *testing.T, facts map[string]string) {
+	version := number(facts["version"])
+	for key, value := range facts {
+		switch key {
+		case "term":
+			p.term = number(value)
+		case "last":
+			p.Last = position(value)
+		case "voters":
+			p.Group = &wire.Group{Voters: members(value), Index: version, PlacementVersion: version}
+			if removed := facts["removed"]; removed != "" {
+				p.Group.Removed = members(removed)[0]
+			}
+		case "plan":
+			p.Plan = &api.Shard{Members: members(value), Version: version}
+		case "promoting":
+			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
+		case "removing":
+			p.start.Changes.Removed = []uint64{replica(value)}
+		case "version", "removed":
+		default:
+			t.Fatalf("unknown fact %s", key)
+		}
+	}
+}
+
+func (p *process) answer(asker *process) *wire.RejoinAnswer {
+	p.Merge(asker.self, asker.Vector())
+	a := &wire.RejoinAnswer{
+		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Damaged: p.start.Damaged, FormerEnd: p.start.FormerEnd,
+		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed,
+	}
+	if contains(p.Group.Voters, p.self) {
+		a.LastTerm, a.LastIndex = p.Last.Term, p.Last.Index
+	}
+	return a
+}
+
+func (p *process) deliver(at int) {
+	a := p.late[at]
+	p.late = slices.Delete(p.late, at, at+1)
+	p.Merge(a.From, a.Vector)
+	p.Answered(a)
+}
+
+// advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.
+func (p *process) advance() string {
+	term := p.Advance(p.Facts)
+	line := p.name
+	if i := p.Latest(p.self); i != nil && p.Phase() != GivenUp {
+		line += fmt.Sprint("#", i.Number)
+	}
+	line += " " + p.Phase().String()
+	if term != 0 {
+		p.term = max(p.term, term)
+		line += fmt.Sprint("; enters term ", term)
+	}
+	return line + list("; waits for ", p.WaitingFor(p.Facts))
+}
+
+func list(prefix string, of []*api.Member) string {
+	if len(of) == 0 {
+		return ""
+	}
+	var letters []string
+	for _, m := range of {
+		letters = append(letters, letter(m.Replica))
+	}
+	slices.Sort(letters)
+	return prefix + strings.Join(letters, "")
+}
+
+func replica(name string) uint64   { return uint64(name[0]-'a') + 1 }
+func letter(replica uint64) string { return string(rune('a' + replica - 1)) }
+
+func members(word string) (all []*api.Member) {
+	for i := range word {
+		id := replica(word[i:])
+		all = append(all, &api.Member{Replica: id, Node: uint32(id)})
+	}
+	return all
+}
+
+// number is 0 for a value that is left out.
+func number(value string) (n uint64) {
+	_, _ = fmt.Sscan(value, &n)
+	return n
+}
+
+// position reads TERM/INDEX.
+func position(value string) Position {
+	term, index, _ := strings.Cut(value, "/")
+	return Position{number(term), number(index)}
+}

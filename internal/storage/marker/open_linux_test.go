@@ -1,0 +1,107 @@
+package marker
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func inMemory(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "marker-test")
+	if err != nil {
+		t.Skip("no file system in memory:", err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
+func mustOpen(t *testing.T, dir, dataDir string) (*Marker, func()) {
+	t.Helper()
+	m, release, err := Open(dir, dataDir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m, release
+}
+
+// leave does what a run does that ends with its log at position 200.
+func leave(t *testing.T, dir, dataDir string) {
+	t.Helper()
+	m, release := mustOpen(t, dir, dataDir)
+	defer release()
+	m.Begin(7, 100)
+	m.Advance(200)
+}
+
+func vouches(t *testing.T, dir, dataDir string, position uint64) bool {
+	t.Helper()
+	m, release := mustOpen(t, dir, dataDir)
+	defer release()
+	return m.Vouches(7, position)
+}
+
+func TestAMarkerOutlivesItsRunButNotAReboot(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	leave(t, dir, data)
+	if !vouches(t, dir, data, 200) || vouches(t, dir, data, 100) {
+		t.Error("the next run does not find the last position")
+	}
+	Remove(dir, data)
+	if vouches(t, dir, data, 200) {
+		t.Error("a marker that was removed vouches")
+	}
+}
+
+func TestACopyInAnotherDirectoryHasNoMarker(t *testing.T) {
+	dir := inMemory(t)
+	leave(t, dir, t.TempDir())
+	if vouches(t, dir, t.TempDir(), 200) {
+		t.Error("one directory's marker vouches for another")
+	}
+}
+
+func TestOnlyOneRunHoldsAMarker(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	_, release := mustOpen(t, dir, data)
+	defer release()
+	if _, _, err := Open(dir, data); err == nil {
+		t.Error("a second run opened it")
+	}
+}
+
+func TestAPlaceThatCannotBeTrustedIsRefused(t *testing.T) {
+	shared, link := inMemory(t), filepath.Join(inMemory(t), "link")
+	if err := os.Chmod(shared, 0o777); err != nil { //nolint:gosec // That is the mistake under test.
+		t.Fatal(err)
+	}
+	if err := os.Symlink(inMemory(t), link); err != nil {
+		t.Fatal(err)
+	}
+	places := map[string]string{"a directory that others may write to": shared, "a link": link}
+	var system unix.Statfs_t
+	if disk := t.TempDir(); unix.Statfs(disk, &system) == nil && system.Type != unix.TMPFS_MAGIC {
+		places["a disk, which a backup may restore"] = disk
+	}
+	for what, dir := range places {
+		if _, _, err := Open(dir, t.TempDir()); err == nil {
+			t.Errorf("a marker was opened in %s", what)
+		}
+	}
+}
+
+func TestOnlyIdleMarkersOfDeletedDirectoriesAreSwept(t *testing.T) {
+	dir, kept := inMemory(t), t.TempDir()
+	deleted, running := filepath.Join(kept, "deleted"), filepath.Join(kept, "running")
+	_, release := mustOpen(t, dir, running)
+	defer release()
+	leave(t, dir, kept)
+	leave(t, dir, deleted)
+	leave(t, dir, t.TempDir())
+	for data, want := range map[string]bool{kept: true, running: true, deleted: false} {
+		if _, err := os.Stat(pathOf(dir, data)); (err == nil) != want {
+			t.Errorf("the marker of %s: %v", data, err)
+		}
+	}
+}

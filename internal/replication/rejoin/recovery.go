@@ -90,15 +90,13 @@ func (s *State) ToAsk(f Facts) []*api.Member {
 
 // ListedBy returns a version of the catalog that lists a replica, or 0. A node that knows only an older one answers in the
 // replica's place. Such an answer fences nobody, so it is not invited from a mere learner, which may be made and promoted later.
-// A voter's node has forgotten it, and so this disk is the sound one. After a give-up there is nobody else to ask.
+// A node that lacks a voter has forgotten it, and so this disk is the sound one.
 func (s *State) ListedBy(f Facts, replica uint64) (placementVersion uint64) {
 	group := s.NewestGroup(f)
-	invited := contains(group.Voters, replica) || group.Removed.GetReplica() == replica || s.promotionLogged(replica) ||
-		slices.ContainsFunc(group.Voters, func(v *api.Member) bool { return s.IsGivenUp(v.Replica) })
-	if !invited {
-		return 0
+	if contains(group.Voters, replica) || group.Removed.GetReplica() == replica || s.promotionLogged(replica) {
+		return group.PlacementVersion
 	}
-	return group.PlacementVersion
+	return 0
 }
 
 func (s *State) promotionLogged(replica uint64) bool {

@@ -1,330 +1,366 @@
 /*
- * The restart gate (docs/design.md, section 2), on top of a small Raft with three fixed voters.
+ * The restart rule (internal/rejoin), on top of a small Raft with N fixed voters.
  *
  * A leader adds one entry per term, so a log is a set of terms, one bit each, and the greater
- * number is the more up-to-date log. A leader sends its entry while it is still writing it.
- * Votes and acknowledgements may be counted long after they were given, and a node that
- * restarts leaves its last message in the network.
+ * number is the more up-to-date log. Votes and acknowledgements may be counted long after they
+ * were given. A process that takes no steps is down, hung or cut off.
  *
- * Node 0's disk goes back once, to any earlier state. Any node may restart with a sound disk,
- * and passes the same gate, since it cannot tell. A node that takes no steps is down or cut off.
+ * Replica 0's disk is copied at any moment, and at any later one process TWIN starts from the copy.
+ * Process 0 goes on beside it, and so also stands for its own delayed messages. Besides, any process
+ * may lose what it has not synced, and then resume (a marker vouches for it) or recover (a reboot).
  *
- * -DPLEDGES lets a pledge stand in for an answer. Each -DNO_* removes one rule, and must fail.
+ * -DREADS adds a read, and -DLED skips the election of term 1.
+ * Each -DNO_* removes one rule, and must fail.
  */
+#ifndef N
+#define N 3
+#endif
 #ifndef TERMS
 #define TERMS 2
 #endif
-#ifndef RESTARTS
-#define RESTARTS 2   /* besides the one that brings the old disk */
+#ifndef CAMPAIGNS
+#define CAMPAIGNS 3
 #endif
-#define N 3
-#define entry(t)  (1 << t)
-#define max(a, b) (a > b -> a : b)
-#define next(i)   (((i) + 1) % N)
-#define prev(i)   (((i) + 2) % N)
+#ifndef VOUCHED
+#define VOUCHED 0
+#endif
+#ifndef REBOOTS
+#define REBOOTS 0
+#endif
+#ifndef NUMBERS
+#define NUMBERS (1 + REBOOTS)   /* the highest number of an incarnation */
+#endif
 
-mtype = { follower, candidate, leader, gated, behind, whole }
+#define TWIN       N
+#define NOBODY     255
+#define id(p)      ((p) % N)
+#define bit(i)     (1 << (i))
+#define max(a, b)  ((a) > (b) -> (a) : (b))
+#define count(s)   (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
+#define majority(s) (2 * count(s) > N)
 
-typedef Node {
-  byte term; bool voted; byte log;
-  bool unsynced;                 /* a leader's own entry, or a candidate's term */
+/* A crash vector has four bits for each replica: a number, and below it a nonce that tells the twins apart. */
+#define latest(v, i)   ((v) >> 4 * (i) & 15)
+#define with(v, i, x)  ((v) & ~(15 << 4 * (i)) | (x) << 4 * (i))
+#define number(v, i)   (latest(v, i) / 2)
+
+mtype = { follower, candidate, leader, off, recovering, catchingUp, normal, superseded }
+
+typedef Disk { byte term; byte vote = NOBODY; byte log; int vector }
+typedef Process {
+  byte term; byte vote = NOBODY; byte log; int vector;
+  Disk disk;
   mtype role = follower;
-  byte grants[2];                /* the terms in which another node voted for this one; see ballot */
-  bool match[N];                 /* whom a leader believes to hold its entry */
-  mtype gate = whole;            /* gated: takes no part; behind: does, but is below its floor */
-  bool answered[N]; byte reported[N]; byte highest
+  byte backers;     /* the replicas that voted for a candidate, or that hold a leader's entry */
+  mtype phase = off;
+  byte answered; byte reportedTerm[N]; byte reportedLog[N]
 }
-typedef Message { mtype role; byte from; byte term; byte log }
-typedef Disk    { byte term; bool voted; byte log }
-typedef Pledge  { bool made; byte term; byte log }
 
-Node    n[N];
-Message late;        /* from a run that has ended */
-Disk    copy;
-bool    over;        /* ends the search */
-byte    restarts;
-byte    led;         /* the terms that have had a leader */
-byte    committed;   /* the entries acknowledged to clients; each stands for all before it */
+Process n[N + 1];
+bool twinsNonce;   /* is the greater */
+bool over;         /* ends the search */
+byte campaigns, vouched, reboots;
+byte led;          /* the terms that have had a leader */
+byte committed;    /* the entries acknowledged to clients */
+byte began[TERMS + 1];   /* the log with which each term's leader began */
 
-/*
- * Only node 0 pledges. The others' disks are sound, so their pledges can only lose messages and
- * open gates sooner, and with -DPLEDGES they have no gate at all. These go by holder, 1 or 2.
- */
-bool   bound[N];       /* node 0 ignores the third node for this holder's sake */
-Pledge sent[N];        /* on its way under the holder's present ticket; it may arrive any number of times */
-Pledge held[N];
-bool   confirmed[N];   /* a confirmation is on its way, of a release asked for since the last pledge */
-bool   unread[N];      /* by follower: its acknowledgement was sent while node 0 ignored it */
+/* One read, at a leader that lacks something committed before the read began. It must never be answered. */
+byte reader = NOBODY, readTerm;
+byte confirmed;    /* who has answered the leader's own ReadIndex round */
+byte toldCaller;   /* who has answered the caller's, each with this vector: */
+int  callersVector;
 
-#define third(j) (N - (j))
-#ifdef NO_IGNORING_LEADERS
-#define heedsLeader(i, j) true
-#else
-#define heedsLeader(i, j) (i != 0 || !bound[third(j)])
-#endif
-#ifdef NO_IGNORING_VOTERS
-#define heedsVoter(i, j) true
-#else
-#define heedsVoter(i, j) (i != 0 || !bound[third(j)])
-#endif
-#ifdef NO_IGNORING_CANDIDATES
-#define heedsCandidate(i, j) true
-#else
-#define heedsCandidate(i, j) (i != 0 || !bound[third(j)])
-#endif
-/* Who voted matters only to a node that may ignore one voter. */
-#ifdef PLEDGES
-#define ballot(i, j) n[i].grants[i == 0 && j == 2]
-#else
-#define ballot(i, j) n[i].grants[0]
-#endif
-#define elects(i, j) ((ballot(i, j) & entry(n[i].term)) && heedsVoter(i, j))
-#define backs(i, j)  (n[i].match[j] && (i != 0 || !unread[j] || heedsVoter(i, j)))
+hidden byte k, fenced, round, p, q;
+hidden int  merged;
 
-#define open(i)   (n[i].gate != gated)
-#define floor(i)  max(n[i].reported[next(i)], n[i].reported[prev(i)])
-#define synced(i) (n[i].unsynced && n[i].role == leader -> n[i].log - entry(n[i].term) : n[i].log)
+#define inRaft(p)   (n[p].phase == catchingUp || n[p].phase == normal)
+#define running(p)  (inRaft(p) || n[p].phase == recovering)
+#define peers(p, q) (id(p) != id(q))
+#ifdef NO_FENCE
+#define heeds(p, q) (peers(p, q) && inRaft(p) && inRaft(q))
+#else
+#define heeds(p, q) (peers(p, q) && inRaft(p) && inRaft(q) && n[p].vector == n[q].vector)
+#endif
+#define termSynced(p) (n[p].disk.term == n[p].term)
+#define logSynced(p)  (n[p].disk.log == n[p].log)
 
-#ifdef NO_FLOOR_ON_VOTES
-#define deserves(i, l) (l >= n[i].log)
+/* Of five, no answer is ever replaced or dropped, so all share one place. */
+#define highest(values) max(max(values[0], values[1]), values[2])
+#define target(p)       highest(n[p].reportedLog)
+
+#ifdef NO_ENOUGH_ANSWERS
+#define ANSWERS (N / 2)
 #else
-#define deserves(i, l) (l >= n[i].log && l >= floor(i))
+#define ANSWERS (N / 2 + 1)
 #endif
-#ifdef NO_FLOOR_ON_CAMPAIGNS
-#define mayCampaign(i) open(i)
+#ifdef NO_TARGET_ON_VOTES
+#define deserves(p, l) (l >= n[p].log)
 #else
-#define mayCampaign(i) (n[i].gate == whole)
+#define deserves(p, l) (l >= n[p].log && l >= target(p))
 #endif
-#ifdef NO_ANSWER_WHILE_GATED
-#define answers(i) open(i)
+#ifdef NO_TARGET_ON_CAMPAIGNS
+#define mayCampaign(p) inRaft(p)
 #else
-#define answers(i) true
+#define mayCampaign(p) (n[p].phase == normal)
 #endif
-#ifdef NO_FRESH_ANSWERS
-#define asks(i, j) (!open(i) && !n[i].answered[j])
+#ifdef NO_SYNC_BEFORE_ASKING
+#define asksForVotes(p) (n[p].role == candidate)
 #else
-#define asks(i, j) (n[i].gate != whole)
+#define asksForVotes(p) (n[p].role == candidate && termSynced(p))
 #endif
-#ifdef NO_ALL_ANSWERS
-#define heardEnough(i) (n[i].answered[next(i)] || n[i].answered[prev(i)])
+#ifdef NO_ANSWER_WHILE_RECOVERING
+#define answers(p) inRaft(p)
 #else
-#define heardEnough(i) (n[i].answered[next(i)] && n[i].answered[prev(i)])
+#define answers(p) running(p)
+#endif
+#if N == 3 && !defined(NO_FRESH_ANSWERS)
+#define asks(p, q) (peers(p, q) && (n[p].phase == recovering || n[p].phase == catchingUp))
+#else
+#define asks(p, q) (peers(p, q) && n[p].phase == recovering && !(n[p].answered & bit(id(q))))
+#endif
+#ifdef NO_VECTOR_FOR_CALLERS
+#define agrees(p) true
+#else
+#define agrees(p) (toldCaller == 0 || n[p].vector == callersVector)
 #endif
 
-/* Raft. */
+inline sync(s) { n[s].disk.term = n[s].term; n[s].disk.vote = n[s].vote; n[s].disk.log = n[s].log; n[s].disk.vector = n[s].vector }
 
-inline dropGrants(g, terms) { n[g].grants[0] = n[g].grants[0] & ~(terms); n[g].grants[1] = n[g].grants[1] & ~(terms) }
+/* Without crashes, what is unsynced could only multiply the states. */
+inline syncSoon(s) { if :: VOUCHED + REBOOTS == vouched + reboots -> sync(s) :: else fi }
 
 inline follow(f, newTerm) {
-  if :: newTerm > n[f].term -> n[f].term = newTerm; n[f].voted = false :: else fi;
-  dropGrants(f, entry(n[f].term) - 1);
-  if :: f == 0 -> unread[1] = false; unread[2] = false :: else fi;
-  n[f].role = follower; n[f].unsynced = false; n[f].match[next(f)] = false; n[f].match[prev(f)] = false
+  if :: newTerm > n[f].term -> n[f].term = newTerm; n[f].vote = NOBODY :: else fi;
+  n[f].role = follower; n[f].backers = 0;
+  if :: f == reader -> confirmed = 0 :: else fi
 }
 
-#define mayVote(i, t, l) (open(i) && (t > n[i].term || t == n[i].term && !n[i].voted) && deserves(i, l))
-inline vote(voter, forWhom, inTerm) {
-  follow(voter, inTerm); n[voter].voted = true; ballot(forWhom, voter) = ballot(forWhom, voter) | entry(inTerm)
+/* Whom a vote went to matters only if that candidate can forget having asked. */
+inline castVote(v, forWhom) { n[v].vote = (VOUCHED > 0 -> forWhom : id(v)) }
+
+inline dropAnswer(d, whose) {
+  n[d].answered = n[d].answered & ~bit(whose); n[d].reportedTerm[whose] = 0; n[d].reportedLog[whose] = 0
+}
+inline dropAnswers(d) { for (k : 0 .. N - 1) { dropAnswer(d, k) }; skip }
+
+inline outbid(o) {
+  n[o].vector = with(n[o].vector, id(o), 2 * number(n[o].vector, id(o)) + 2 + ((o == TWIN) == twinsNonce));
+  dropAnswers(o)
 }
 
-#define mayAppend(i, t) (open(i) && t >= n[i].term)
-inline append(to, inTerm, newLog) { follow(to, inTerm); n[to].log = newLog; checkFloor(to) }
-
-/* The gate. */
-
-inline forgetAnswers(i) {
-  n[i].answered[next(i)] = false; n[i].reported[next(i)] = 0;
-  n[i].answered[prev(i)] = false; n[i].reported[prev(i)] = 0; n[i].highest = 0
-}
-
-inline checkFloor(i) {
-  if :: n[i].gate == behind && n[i].log >= floor(i) -> n[i].gate = whole; forgetAnswers(i) :: else fi
-}
-
-inline take(asker, whose, itsTerm, itsLog) {
-  /* Each answer is enough by itself, so the lowest is kept. */
-  if :: !n[asker].answered[whose] || itsLog < n[asker].reported[whose] -> n[asker].reported[whose] = itsLog :: else fi;
-  n[asker].answered[whose] = true;
-  if :: !open(asker) -> n[asker].highest = max(n[asker].highest, itsTerm) :: else fi
-}
-
-inline drop(p) { p.made = false; p.term = 0; p.log = 0 }
-
-inline hear(i, j) {
-  take(i, j, n[j].term, n[j].log);
-#ifndef NO_VOID_ON_QUERY
-  if :: i == 0 -> drop(sent[j]) :: else fi;
+inline recover(r) {
+#ifdef NO_RECOVERY
+  n[r].phase = normal
+#else
+  n[r].phase = recovering; outbid(r); sync(r)
 #endif
+}
+
+inline advance(a) {
   if
-  :: i == 0 && held[j].made ->
-     take(0, third(j), held[j].term, held[j].log);
-#ifndef NO_INHERITANCE
-     bound[j] = true
-#endif
-  :: else
-  fi;
-  if
-  :: !open(i) && heardEnough(i) ->
+  :: n[a].phase == recovering && count(n[a].answered) >= ANSWERS ->
 #ifndef NO_HIGHEST_TERM
-     follow(i, n[i].highest);
+     k = highest(n[a].reportedTerm); follow(a, k);
 #endif
 #ifndef NO_ABSTAINING
-     n[i].voted = true;
+     if :: n[a].vote == NOBODY -> n[a].vote = id(a) :: else fi;
 #endif
-     n[i].gate = behind; n[i].highest = 0
+     for (k : 0 .. N - 1) { n[a].reportedTerm[k] = 0 }
+     n[a].phase = catchingUp; sync(a)
   :: else
   fi;
-  checkFloor(i)
+  if :: n[a].phase == catchingUp && n[a].log >= target(a) -> n[a].phase = normal; dropAnswers(a) :: else fi
 }
 
-inline restart(i) {
-  if
-  :: n[i].role != follower -> late.role = n[i].role; late.from = i; late.term = n[i].term; late.log = n[i].log
-  :: else
-  fi;
-  n[i].log = synced(i);
-  if :: n[i].unsynced && n[i].role == candidate -> n[i].term-- :: else fi;
-  follow(i, 0);
-#ifdef NO_RUN_IN_QUERY
-  n[i].answered[next(i)] = true;   /* an answer from the cluster's first days arrives */
-#else
-  forgetAnswers(i);
-#endif
-  if
-  :: i == 0 -> bound[1] = false; bound[2] = false; confirmed[1] = false; confirmed[2] = false
-  :: else -> drop(held[i]); drop(sent[i])
-  fi;
-#if defined(PLEDGES)
-  if :: i == 0 -> n[i].gate = gated :: else fi
-#elif !defined(NO_GATE)
-  n[i].gate = gated
-#endif
-}
-
-/*
- * Pledges. Nobody needs to be down: that only decides when they are worth making. A ticket is
- * never used twice, so one that is void acts as if its pledge were lost, and a holder always has one.
- */
-#ifdef PLEDGES
-#ifdef NO_WHOLE_TO_PLEDGE
-#define fitToPledge open(0)
-#else
-#define fitToPledge (n[0].gate == whole)
-#endif
-#ifdef NO_SINGLE_PLEDGE
-#define mayPledge(j) fitToPledge
-#else
-#define mayPledge(j) (fitToPledge && !bound[third(j)])
-#endif
-
-inline pledge(j) {
-  bound[j] = true;
-#ifndef NO_FRESH_CONFIRMATION
-  confirmed[j] = false
-#endif
-}
-
-active [2] proctype holder() provided (!over) {
-  byte me = 1 + _pid % 2;
-  do
-  :: d_step { mayPledge(me) -> pledge(me) }   /* It is lost, or overtaken by the one before. */
-  :: d_step { mayPledge(me) -> pledge(me); sent[me].made = true;
-#ifndef NO_PLEDGED_TERM
-       sent[me].term = n[0].term;
-#endif
-#ifndef NO_PLEDGED_FLOOR
-       sent[me].log = n[0].log
-#endif
-     }
-  :: d_step { sent[me].made -> held[me].made = true; held[me].term = sent[me].term; held[me].log = sent[me].log }
-  :: d_step { bound[me] && open(0) && n[third(me)].term > n[0].term -> follow(0, n[third(me)].term) }   /* but terms are news */
-  :: d_step { drop(held[me]) }                /* An old release arrives. */
-  :: d_step { drop(sent[me]) }                /* An old query arrives. */
-  :: d_step { bound[me] -> drop(held[me]); confirmed[me] = true;
-#ifndef NO_VOID_ON_RELEASE
-       drop(sent[me])
-#endif
-     }
-#ifdef NO_CONFIRMATION
-  :: d_step { bound[me] = false }
-#endif
-  :: d_step { confirmed[me] -> bound[me] = false; confirmed[me] = false }
-  od
-}
-#endif
-
-inline meet(j) {
-  d_step {
+/* This is State.Merge and replica.vectorChanged. */
+inline merge(m, theirs) {
+  fenced = 0; merged = n[m].vector;
+  for (k : 0 .. N - 1) {
     if
-    :: n[j].role == candidate && heedsCandidate(me, j) && mayVote(me, n[j].term, n[j].log) -> vote(me, j, n[j].term)
-    :: n[j].role == leader && heedsLeader(me, j) && mayAppend(me, n[j].term) && !n[j].match[me] ->
-       append(me, n[j].term, n[j].log); n[j].match[me] = true;
-       if :: j == 0 -> unread[me] = bound[third(me)] :: else fi
-    :: n[j].role == leader && heedsLeader(me, j) && mayAppend(me, n[j].term) && n[j].match[me] && n[me].log != n[j].log ->
-       /* A heartbeat that takes a lost entry for granted. */
-#ifdef NO_MATCH_CHECK
-       assert(!(committed & entry(n[j].term)));
-#endif
-       follow(me, n[j].term + 1)
+    :: latest(theirs, k) > latest(merged, k) ->
+       merged = with(merged, k, latest(theirs, k)); fenced = fenced | bit(k);
+       if :: n[m].phase == recovering -> dropAnswer(m, k) :: else fi
+    :: else
     fi
   }
+  n[m].vector = merged;
+  if
+  :: (fenced & bit(id(m))) && n[m].phase == recovering ->
+#ifndef NO_OUTBIDDING
+     outbid(m);
+#endif
+     sync(m)
+#ifndef NO_SUPERSEDING
+  :: (fenced & bit(id(m))) && inRaft(m) -> follow(m, 0); dropAnswers(m); n[m].phase = superseded; sync(m)
+#endif
+#ifndef NO_FORGETTING_VOTES
+  :: fenced && !(fenced & bit(id(m))) && n[m].role == candidate -> follow(m, n[m].term + 1)
+#endif
+#ifndef NO_FORGETTING_ACKS
+  :: (fenced & n[m].backers) && !(fenced & bit(id(m))) && n[m].role == leader && !(committed & bit(n[m].term)) ->
+     follow(m, n[m].term + 1)
+#endif
+  :: else
+  fi;
+#ifndef NO_FORGETTING_ROUNDS
+  if :: m == reader -> confirmed = confirmed & ~fenced :: else fi;
+#endif
+  skip
 }
 
-active [N] proctype node() provided (!over) {
-  byte me = _pid % N;
+inline ask(asker, other) {
+  merge(other, n[asker].vector);
+#ifdef NO_SYNC_BEFORE_ANSWERING
+  syncSoon(other);
+#else
+  sync(other);
+#endif
+  merge(asker, n[other].vector);
+  if
+  :: !running(other) || (fenced & bit(id(asker))) || n[asker].vector != n[other].vector
+  :: else ->
+     if
+     :: N > 3 ->
+        n[asker].reportedLog[0] = max(n[asker].reportedLog[0], n[other].log);
+        n[asker].reportedTerm[0] = max(n[asker].reportedTerm[0], n[other].term)
+     :: N == 3 && (!(n[asker].answered & bit(id(other))) || n[other].log < n[asker].reportedLog[id(other)]) ->
+        /* Each answer is enough by itself, so the lowest is kept. */
+        n[asker].reportedLog[id(other)] = n[other].log;
+        n[asker].reportedTerm[id(other)] = (n[asker].phase == recovering -> n[other].term : 0)
+     :: else
+     fi;
+     n[asker].answered = n[asker].answered | bit(id(other));
+     advance(asker)
+  fi;
+  syncSoon(asker)
+}
+
+inline crash(c) {
+  follow(c, 0); dropAnswers(c);
+  n[c].term = n[c].disk.term; n[c].vote = n[c].disk.vote; n[c].log = n[c].disk.log; n[c].vector = n[c].disk.vector
+}
+
 #define self n[me]
+#define withinScope(p) (n[p].phase != recovering || number(n[p].vector, id(p)) <= NUMBERS)
+#define backing(own)   (self.backers | (own -> bit(id(me)) : 0))
+
+inline meet(j) {
+  if
+  :: d_step { asksForVotes(j) && heeds(me, j) && deserves(me, n[j].log) &&
+       (n[j].term > self.term || n[j].term == self.term && (self.vote == NOBODY || self.vote == id(j))) ->
+       follow(me, n[j].term); castVote(me, id(j)); sync(me); n[j].backers = n[j].backers | bit(id(me)) }
+  :: d_step { n[j].role == leader && heeds(me, j) && n[j].term >= self.term ->
+       if
+       :: !(n[j].backers & bit(id(me))) ->
+          follow(me, n[j].term); self.log = n[j].log; n[j].backers = n[j].backers | bit(id(me)); advance(me)
+       :: (n[j].backers & bit(id(me))) && self.log != n[j].log ->
+          /* A heartbeat that takes a lost entry for granted. */
+#ifdef NO_MATCH_CHECK
+          assert(!(committed & bit(n[j].term)));
+#endif
+          follow(me, n[j].term + 1)
+       :: else
+       fi;
+       sync(me) }
+  :: d_step { asks(me, j) && answers(j) && withinScope(me) -> ask(me, j) }
+  :: d_step { peers(me, j) && running(me) && (N == 3 || me != 0) && n[j].phase != off && withinScope(j) && self.vector != n[j].vector ->
+       merge(me, n[j].vector); syncSoon(me) }
+  fi
+}
+
+/* The sound replicas are alike, so of five the first campaign is 0's or 1's, and only 2 joins in. */
+#define stands(p) (N == 3 || id(p) < 2 || p == 2 && campaigns > 0)
+
+proctype process(byte me) provided (!over) {
   do
-  :: d_step { mayCampaign(me) && self.role != leader && self.term < TERMS ->
-       follow(me, n[me].term + 1); self.role = candidate; self.voted = true;
-#ifdef NO_SYNC_BEFORE_ASKING
-       self.unsynced = true
+  :: d_step { mayCampaign(me) && stands(me) && self.role != leader && self.term < TERMS && campaigns < CAMPAIGNS ->
+       campaigns++; follow(me, self.term + 1); self.role = candidate; self.vote = id(me); syncSoon(me) }
+  /* As in the library, a candidate's own vote counts once it is synced, and the others' may be enough without it. */
+  :: d_step { self.role == candidate && majority(backing(termSynced(me))) ->
+       assert(!(led & bit(self.term)));                               /* two leaderships in a term */
+       assert((committed & (bit(self.term) - 1) & ~self.log) == 0);   /* a lost write */
+       led = led | bit(self.term); began[self.term] = self.log;
+       self.role = leader; self.backers = 0; self.log = self.log | bit(self.term); syncSoon(me) }
+  /* Likewise for a leader's own entry. The code waits for that sync, but only for the sake of reads' latency. */
+  :: d_step { self.role == leader && !(committed & bit(self.term)) && majority(backing(logSynced(me))) ->
+       committed = committed | bit(self.term);
+       for (k : self.term + 1 .. TERMS) { assert(!(led & bit(k)) || (began[k] & bit(self.term))) }; skip }
+  :: d_step { running(me) -> sync(me) }
+  :: meet((me + 1) % (N + 1))
+  :: meet((me + 2) % (N + 1))
+  :: meet((me + 3) % (N + 1))
+#if N == 5
+  :: meet((me + 4) % (N + 1))
+  :: meet((me + 5) % (N + 1))
 #endif
-     }
-  :: d_step { self.role == candidate && !self.unsynced && (elects(me, next(me)) || elects(me, prev(me))) ->
-       assert(!(led & entry(self.term)));                                  /* two leaders */
-       assert((committed & (entry(self.term) - 1) & ~self.log) == 0);      /* a lost write */
-       led = led | entry(self.term); dropGrants(me, entry(self.term));
-       self.role = leader; self.log = self.log | entry(self.term); self.unsynced = true }
-  :: d_step { self.unsynced -> self.unsynced = false }
-  :: d_step { (self.role == leader && (!self.unsynced && (backs(me, next(me)) || backs(me, prev(me)))
-#ifdef NO_LEADER_SYNC
-       || self.match[next(me)] && self.match[prev(me)]
+  :: d_step { self.phase == normal && vouched < VOUCHED -> vouched++; crash(me) }
+  :: d_step { self.phase != off && reboots < REBOOTS -> reboots++; crash(me); recover(me) }
+
+#ifdef READS
+  :: d_step { reader == NOBODY && self.role == leader && (committed & bit(self.term)) && committed >= bit(self.term + 1) ->
+       reader = me; readTerm = self.term }
+  :: d_step { reader != NOBODY && !toldCaller && n[reader].role == leader && n[reader].term == readTerm && heeds(me, reader) && self.term <= readTerm ->
+       confirmed = confirmed | bit(id(me));
+       assert(!majority(confirmed | bit(id(reader)))) }
+  :: d_step { reader != NOBODY && !confirmed && inRaft(me) && self.term <= readTerm && agrees(me) && (me == reader -> self.role == leader : peers(me, reader)) ->
+       toldCaller = toldCaller | bit(id(me)); callersVector = self.vector;
+       assert(!(majority(toldCaller) && (toldCaller & bit(id(reader))))) }
 #endif
-       )) -> committed = committed | entry(self.term);
-       assert(self.term >= n[next(me)].term || n[next(me)].role != leader || (n[next(me)].log & entry(self.term)));
-       assert(self.term >= n[prev(me)].term || n[prev(me)].role != leader || (n[prev(me)].log & entry(self.term))) }
-  :: meet(next(me))
-  :: meet(prev(me))
-  :: d_step { late.role == candidate && late.from != me && heedsCandidate(me, late.from) && mayVote(me, late.term, late.log) ->
-       vote(me, late.from, late.term) }
-  :: d_step { late.role == leader && late.from != me && heedsLeader(me, late.from) && mayAppend(me, late.term) ->
-       append(me, late.term, late.log) }
-  :: d_step { asks(me, next(me)) && answers(next(me)) -> hear(me, next(me)) }
-  :: d_step { asks(me, prev(me)) && answers(prev(me)) -> hear(me, prev(me)) }
-  :: d_step { restarts < RESTARTS -> restarts++; restart(me) }
   od
 }
 
-active proctype oldDisk() provided (!over) {
-  d_step { copy.term = n[0].term; copy.voted = n[0].voted; copy.log = synced(0) }
-  d_step {
-    restart(0); n[0].term = copy.term; n[0].voted = copy.voted; n[0].log = copy.log;
-    copy.term = 0; copy.voted = false; copy.log = 0
-  }
+proctype oldDisk() provided (!over) {
+#if N == 3   /* Of five it is the first disk, which has forgotten most. */
+  d_step { n[TWIN].disk.term = n[0].disk.term; n[TWIN].disk.vote = n[0].disk.vote; n[TWIN].disk.log = n[0].disk.log; n[TWIN].disk.vector = n[0].disk.vector }
+#endif
+  d_step { crash(TWIN); recover(TWIN) }
 }
 
-/* From any state: once all are back, are released and have asked again, somebody can win an election. */
-#define canWin(i) (mayCampaign(i) && (open(next(i)) && deserves(next(i), n[i].log) || open(prev(i)) && deserves(prev(i), n[i].log)))
+#if N == 3
+/* From any state: once one twin is off, a superseded one has restarted and all have asked again, somebody can win an election. */
+#define live(i)   (i == 0 && n[0].phase == off -> TWIN : i)
+#define wins(p, q) (mayCampaign(p) && heeds(q, p) && deserves(q, n[p].log))
+#define canWin(i) (wins(live(i), live((i + 1) % N)) || wins(live(i), live((i + 2) % N)))
 
-active proctype allBack() {
-  byte k, peer;
-  d_step {
-    drop(held[1]); drop(held[2]); bound[1] = false; bound[2] = false;
-    for (k : 0 .. 2 * N - 1) {
-      peer = (k < N -> next(k) : prev(k));
-      if :: asks(k % N, peer) && answers(peer) -> hear(k % N, peer) :: else fi
+inline settle(gone) {
+  n[gone].phase = off;
+  for (round : 0 .. 4 * N * N - 1) {
+    p = live(round % N); q = live(round / N % N);
+    if
+    :: n[p].phase == superseded -> recover(p)
+    :: asks(p, q) && answers(q) -> ask(p, q)
+    :: else -> if :: running(p) -> merge(p, n[q].vector) :: else fi
+    fi
+  }
+  assert(canWin(0) || canWin(1) || canWin(2));
+  over = true
+}
+
+proctype allBack() {
+  if
+  :: d_step { settle(TWIN) }
+  :: d_step { n[TWIN].phase != off -> settle(0) }
+  fi
+}
+#endif
+
+init {
+  byte i;
+  atomic {
+    for (i : 0 .. N - 1) { n[i].phase = normal; run process(i) }
+    run process(TWIN); run oldDisk();
+#if N == 3
+    run allBack();
+#endif
+#ifdef LED
+    select(i : 0 .. 1);
+    d_step {
+      for (k : 0 .. N - 1) { n[k].term = 1; n[k].vote = k }
+      n[i].role = leader; n[i].log = bit(1); led = bit(1); campaigns = 1;
+      for (k : 0 .. N - 1) { sync(k) }
+      skip
     }
-    assert(canWin(0) || canWin(1) || canWin(2));
-    over = true
+#endif
+    if :: REBOOTS > 0 -> twinsNonce = true :: skip fi
   }
 }

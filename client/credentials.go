@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 )
 
-// LoadTLS returns a Config.TLS from a folder with the ca.crt that `ledgerline
+// LoadTLS returns a Config.TLS from a directory with the ca.crt that `ledgerline
 // certs` made. If admin.crt and admin.key are there too, the client may do
 // everything. Otherwise it needs a Config.APIKey.
 func LoadTLS(dir string) (*tls.Config, error) { return certs.LoadClient(dir) }

@@ -18,7 +18,7 @@ func auditLogCommand() *cobra.Command {
 		Short: "Show who changed what, or who was refused",
 		Long: `Shows the latest changes to tables, indexes, API keys, certificates and nodes, with
 the key or certificate that made each. It needs *:admin, and works while the catalog
-is down. Each node keeps the entries for the calls that it took, in audit/ in its folder.
+is down. Each node keeps the entries for the calls that it took, in audit/ in its directory.
 
 A change whose outcome is "requested" is under way, or its node stopped meanwhile.`,
 		Example: "  ledgerline audit\n  ledgerline audit --refusals --limit 20",

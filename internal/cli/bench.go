@@ -131,7 +131,7 @@ func largeCommand() *cobra.Command {
 	s.cluster.Nodes, s.cluster.Layout = 3, quillmart.Layout{AccountShards: 1, OrderShards: 2, EmailShards: 1, MerchantShards: 2}
 	cmd := s.command((*bench.Cluster).Large)
 	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, half of it for the page cache (default: a fifth of its data)")
-	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's folder, in which to hold each node to the cap; without it the page cache is not limited")
+	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's directory, in which to hold each node to the cap; without it the page cache is not limited")
 	cmd.PreRun = func(*cobra.Command, []string) {
 		s.cluster.MemoryCap = cmp.Or(s.cluster.MemoryCap, bench.FifthOfData(s.options, max(s.cluster.Nodes, 1)))
 	}

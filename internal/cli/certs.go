@@ -31,7 +31,7 @@ the node advertises; add after commas any others that clients use, such as a loa
 balancer's. The first run also makes the cluster's CA, and your admin certificate.
 Certificates last two years. One that exists is never overwritten.
 
-Nodes at a loopback address can use the whole folder as their --certs.`,
+Nodes at a loopback address can use the whole directory as their --certs.`,
 		Example: `  ledgerline certs db1.example.com db2.example.com db3.example.com
   ledgerline certs --dir /secure/ledgerline db4.example.com,10.0.0.4`,
 		Args: argsFrom(1, anyNumber),
@@ -42,7 +42,7 @@ Nodes at a loopback address can use the whole folder as their --certs.`,
 			p.say(`Made a new CA in %s:
   ca.crt                for everyone; an application needs only this, and an API key
   admin.crt, admin.key  for you, with every right: ledgerline status --certs %[1]s
-  ca.key                for making and revoking certificates; keep it off the nodes`, ca.Folder(certs.Admin, "admin"))
+  ca.key                for making and revoking certificates; keep it off the nodes`, ca.Dir(certs.Admin, "admin"))
 		}
 		return addCerts(p, ca, certs.Node, hosts)
 	})
@@ -68,9 +68,9 @@ func addCerts(p printer, ca *certs.Authority, role certs.Role, holders []string)
 		case err != nil:
 			return err
 		case made:
-			p.say("Made %s: give its three files to %s, as its --certs.", ca.Folder(role, names[0]), names[0])
+			p.say("Made %s: give its three files to %s, as its --certs.", ca.Dir(role, names[0]), names[0])
 		default:
-			p.say("Kept %s, which has a certificate. For a new one: ledgerline certs renew %s", ca.Folder(role, names[0]), names[0])
+			p.say("Kept %s, which has a certificate. For a new one: ledgerline certs renew %s", ca.Dir(role, names[0]), names[0])
 		}
 	}
 	return nil
@@ -79,7 +79,7 @@ func addCerts(p printer, ca *certs.Authority, role certs.Role, holders []string)
 func listCertsCommand() *cobra.Command {
 	return withAuthority(&cobra.Command{
 		Use:   "list",
-		Short: "List every certificate that the folder has made",
+		Short: "List every certificate that the directory has made",
 		Args:  cobra.NoArgs,
 	}, certs.Open, func(p printer, ca *certs.Authority, _ []string) error {
 		all, err := ca.List()
@@ -121,7 +121,7 @@ without a restart. A node keeps its other names, unless you give new ones.`,
 				return err
 			}
 			p.say("Renewed %s. Once %s uses it, end the old one with: ledgerline certs revoke %s",
-				ca.Folder(certs.RoleIn(old), old.Subject.CommonName), old.Subject.CommonName, certs.Serial(old))
+				ca.Dir(certs.RoleIn(old), old.Subject.CommonName), old.Subject.CommonName, certs.Serial(old))
 		}
 		return nil
 	})
@@ -131,7 +131,7 @@ func revokeCertsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke SERIAL...",
 		Short: "Revoke certificates for good, also on connections that are open",
-		Long: `Adds certificates to revoked.crl in the --certs folder, which must have the CA's key,
+		Long: `Adds certificates to revoked.crl in the --certs directory, which must have the CA's key,
 and gives that to the nodes. It works while the catalog is down. A node that does
 not answer gets the list from the others when it is back. It is safe to repeat.
 
@@ -145,7 +145,7 @@ The serial numbers are shown by "ledgerline certs list".`,
 	cmd.PreRunE = func(cmd *cobra.Command, serials []string) error {
 		dir, _ := cmd.Flags().GetString("certs")
 		if dir == "" {
-			return errors.New("name the CA's folder with --certs")
+			return errors.New("name the CA's directory with --certs")
 		}
 		ca, err := certs.Open(dir)
 		if err != nil {
@@ -168,9 +168,9 @@ The serial numbers are shown by "ledgerline certs list".`,
 	})
 }
 
-// withAuthority gives a command the flag that names the CA's folder, and runs it with that open.
+// withAuthority gives a command the flag that names the CA's directory, and runs it with that open.
 func withAuthority(cmd *cobra.Command, open func(string) (*certs.Authority, error), run func(printer, *certs.Authority, []string) error) *cobra.Command {
-	dir := cmd.Flags().String("dir", cmp.Or(os.Getenv(certsVariable), "certs"), "the CA's folder, or set "+certsVariable)
+	dir := cmd.Flags().String("dir", cmp.Or(os.Getenv(certsVariable), "certs"), "the CA's directory, or set "+certsVariable)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ca, err := open(*dir)
 		if err != nil {
@@ -184,7 +184,7 @@ func withAuthority(cmd *cobra.Command, open func(string) (*certs.Authority, erro
 // credentialFlags adds the flags that a cluster with certificates needs. Once
 // they are parsed, the function that it returns puts them in a client's config.
 func credentialFlags(flags *pflag.FlagSet) func(*client.Config) error {
-	dir := flags.String("certs", os.Getenv(certsVariable), "use TLS: a folder with ca.crt, and perhaps admin.crt and admin.key; or set "+certsVariable)
+	dir := flags.String("certs", os.Getenv(certsVariable), "use TLS: a directory with ca.crt, and perhaps admin.crt and admin.key; or set "+certsVariable)
 	key := flags.String("api-key", "", "an API key's secret; better, set "+apiKeyVariable)
 	return func(config *client.Config) (err error) {
 		config.APIKey = cmp.Or(*key, os.Getenv(apiKeyVariable))

@@ -30,7 +30,7 @@ func chaosCommand() *cobra.Command {
 		Long: `Starts a local cluster, sends it a mix full of races, and kills, freezes, cuts off
 and robs its nodes. It then heals the cluster, compares indexes with tables, and
 checks every recorded call against the promises. The history and a timeline stay
-in DIR, and after a failure the nodes' folders do too.
+in DIR, and after a failure the nodes' directories do too.
 
 With --addr it only sends the mix and records, and the faults are yours to cause.
 Several machines may record at once: give them one seed and each its own --part,
@@ -44,7 +44,7 @@ and once all have ended, run one more part with --duration 0 --audit.`,
 	flags := cmd.Flags()
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long the faults and the load go on")
 	flags.Uint64Var(&o.Workload.Seed, "seed", 0, "draws the faults and the calls, and names the tables (default: a new one)")
-	flags.StringVar(&o.Dir, "dir", "", "the folder for the results (default: chaos-SEED)")
+	flags.StringVar(&o.Dir, "dir", "", "the directory for the results (default: chaos-SEED)")
 	flags.IntVar(&o.Nodes, "nodes", 9, "how many nodes to start")
 	flags.IntVar(&o.Workload.Shards, "shards", 300, "how many base shards to create")
 	flags.Uint32Var(&o.Workload.Replicas, "replicas", 0, "how many replicas the tables and the catalog start with (default: 5 for one seed in three, given five nodes)")

@@ -18,7 +18,7 @@ func devCommand() *cobra.Command {
 		Short: "Run a cluster of node processes on this machine",
 		Long: `Starts node processes on loopback and stays in the foreground. Once the cluster
 serves, it writes DIR/cluster.json. Nodes that die are not restarted, and none
-outlives this command. Run again on the same folder, it resumes, on the same ports.`,
+outlives this command. Run again on the same directory, it resumes, on the same ports.`,
 		Example: `  ledgerline dev
   ledgerline dev --nodes 9 --zones 3 --dir /tmp/nine -- --away-after 30s`,
 		RunE: func(cmd *cobra.Command, nodeFlags []string) error {
@@ -43,7 +43,7 @@ outlives this command. Run again on the same folder, it resumes, on the same por
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
-	flags.StringVar(&cfg.Dir, "dir", "ledgerline-data", "the folder for their data and logs")
+	flags.StringVar(&cfg.Dir, "dir", "ledgerline-data", "the directory for their data and logs")
 	flags.IntVar(&cfg.Port, "port", 7100, "the first port; each node takes two, gRPC then HTTP (0 picks free ones)")
 	flags.IntVar(&cfg.Zones, "zones", 0, "how many zones to deal the nodes into")
 	flags.BoolVar(&cfg.TLS, "tls", false, "use TLS and require credentials, with certificates in DIR/certs")

@@ -37,7 +37,7 @@ func nodeCommand() *cobra.Command {
 
 Give every node the same --peers: the founders. They found the cluster once all
 of them are up, and any other node joins through them. A node that returns with
-an empty folder rejoins under its name, and copies its share from the others.
+an empty directory rejoins under its name, and copies its share from the others.
 
 In production give every node --join-only, and run "ledgerline init" once. Then no
 lost disk can lead to a second cluster.
@@ -54,7 +54,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			began := time.Now()
 			cfg.Fatal = func(err error) {
 				restartToRepair(cfg.Log, err, began)
-				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "folder", cfg.Dir, "error", err)
+				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "directory", cfg.Dir, "error", err)
 				os.Exit(1)
 			}
 			if len(cpus) > 0 {
@@ -77,7 +77,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.SortFlags = false
 	f.StringVar(&file, "config", "", "a YAML file of these flags")
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
-	f.StringVar(&cfg.Dir, "dir", "", "the folder for its data")
+	f.StringVar(&cfg.Dir, "dir", "", "the directory for its data")
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
@@ -86,7 +86,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")
 	f.StringVar(&cfg.AdvertiseHTTP, "advertise-http", "", "where others reach --http, if that differs")
-	f.StringVar(&cfg.CertsDir, "certs", "", "a folder with ca.crt, node.crt and node.key: use TLS, and require credentials")
+	f.StringVar(&cfg.CertsDir, "certs", "", "a directory with ca.crt, node.crt and node.key: use TLS, and require credentials")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --certs")
 	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
 	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")

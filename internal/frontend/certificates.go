@@ -114,9 +114,9 @@ func (s *Server) ShareRevocations(ctx context.Context) {
 	every(ctx, exchangeInterval, func() { withSome(1) })
 }
 
-// WatchCertificates takes up what is put in the folder of certificates, until the context ends.
+// WatchCertificates takes up what is put in the directory of certificates, until the context ends.
 func (s *Server) WatchCertificates(ctx context.Context) {
-	const by = "the folder of certificates"
+	const by = "the directory of certificates"
 	var last, logged string
 	every(ctx, reloadInterval, func() {
 		news, listErr := s.Certs.ReloadLists()

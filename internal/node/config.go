@@ -14,7 +14,7 @@ import (
 
 // Config says who a node is, where it lives and what it may use.
 type Config struct {
-	// Name outlives the store: a node that returns under it with an empty folder replaces the old one.
+	// Name outlives the store: a node that returns under it with an empty directory replaces the old one.
 	Name string
 	Zone string
 	Dir  string
@@ -27,7 +27,7 @@ type Config struct {
 	// and AdvertiseHTTP, which by default are the same.
 	Listen, HTTP             string
 	Advertise, AdvertiseHTTP string
-	// Peers are the founders' gRPC addresses. With none, a blank node founds a cluster alone.
+	// Peers are the founders' gRPC addresses. With none, a blank node bootstraps a cluster alone.
 	Peers []string
 	// JoinOnly forbids bootstrapping a cluster without an operator's permission.
 	JoinOnly bool
@@ -72,7 +72,7 @@ func (c *Config) check() error {
 	case c.Name == "":
 		return errors.New("a node needs a --name")
 	case c.Dir == "":
-		return errors.New("a node needs a folder: give --dir")
+		return errors.New("a node needs a directory: give --dir")
 	case c.Lanes < 1:
 		return errors.New("--lanes must be at least 1")
 	case c.MemoryBytes < memory.MinMemory:

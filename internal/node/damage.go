@@ -18,7 +18,7 @@ func Repairable(err error) bool {
 
 // discardDamaged deletes the engine's files that were set aside, once no replica lacks anything that they may hold.
 func (n *node) discardDamaged(ctx context.Context, h *host.Host) {
-	dir := n.folder.DamagedDir()
+	dir := n.dataDir.DamagedDir()
 	if _, err := os.Stat(dir); err != nil {
 		return
 	}

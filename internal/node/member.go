@@ -41,14 +41,14 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	retain := cmp.Or(n.LogRetainBytes, memory.Log(n.MemoryBytes))
 	logs, err := raftlog.Open(raftlog.Config{
-		FS: n.space.FS(), Dir: n.folder.LogDir(), RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.folder.Blank(),
+		FS: n.space.FS(), Dir: n.dataDir.LogDir(), RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.dataDir.Blank(),
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
-		FS: n.space.FS(), Disk: n.space, Dir: n.folder.DataDir(), DamagedDir: n.folder.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
+		FS: n.space.FS(), Disk: n.space, Dir: n.dataDir.DataDir(), DamagedDir: n.dataDir.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
 		MemoryBytes: memory.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
@@ -56,13 +56,13 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
 
-	if n.folder.Blank() {
-		if err := n.folder.Join(place.Delta.Cluster, place.Node); err != nil {
+	if n.dataDir.Blank() {
+		if err := n.dataDir.Join(place.Delta.Cluster, place.Node); err != nil {
 			return err
 		}
 		n.amendIdentity(func(self *wire.Identity) { self.Cluster, self.Node.Id = place.Delta.Cluster, place.Node })
 	}
-	if err := n.folder.UseUpInit(); err != nil {
+	if err := n.dataDir.UseUpInit(); err != nil {
 		return err
 	}
 	n.countReplicas(place.Delta)
@@ -71,18 +71,18 @@ func (n *node) live(ctx context.Context) (err error) {
 
 // place returns the node's id and its saved copy of the catalog.
 func (n *node) place(ctx context.Context) (*wire.CatalogReply, error) {
-	if n.folder.Blank() {
+	if n.dataDir.Blank() {
 		place, err := n.findCluster(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return place, n.folder.SaveView(place.Delta)
+		return place, n.dataDir.SaveView(place.Delta)
 	}
-	whole, err := n.folder.LoadView()
+	whole, err := n.dataDir.LoadView()
 	if err != nil {
 		return nil, err
 	}
-	return &wire.CatalogReply{Node: n.folder.Node, Delta: whole}, n.checkPlace(ctx, new(topology.View).Apply(whole))
+	return &wire.CatalogReply{Node: n.dataDir.Node, Delta: whole}, n.checkPlace(ctx, new(topology.View).Apply(whole))
 }
 
 func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Store, engine *pebblekv.Engine) error {
@@ -95,7 +95,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	h = host.New(host.Config{
 		Address: self.Node.Address, Marker: n.marker, Superseded: func(by string) { end(superseded{self, by, n.dialer}) },
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.space.Disk,
-		Damage: slices.Concat(n.folder.Damage, engine.Damage()),
+		Damage: slices.Concat(n.dataDir.Damage, engine.Damage()),
 		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Checks: replica.CheckOptions{Interval: n.CheckInterval}, Memory: n.server.Memory,
 		Agent: func(env shard.AgentEnv) shard.Agent {
@@ -207,10 +207,10 @@ func (n *node) countReplicas(whole *api.Delta) {
 
 func (n *node) saveView(whole *api.Delta) {
 	n.countReplicas(whole)
-	err := n.folder.SaveView(whole)
+	err := n.dataDir.SaveView(whole)
 	if errors.Is(err, syscall.ENOSPC) {
 		n.space.DropBallast()
-		err = n.folder.SaveView(whole)
+		err = n.dataDir.SaveView(whole)
 	}
 	if err != nil {
 		n.Fatal(fmt.Errorf("save the copy of the catalog: %w", err))

@@ -1,5 +1,5 @@
-// Package node makes a running process of the parts: it opens the folder and the
-// ports, founds or joins a cluster, and wires storage, host, shards, transport and
+// Package node makes a running process of the parts: it opens the directory and the
+// ports, bootstraps or joins a cluster, and wires storage, host, shards, transport and
 // server together. It decides nothing.
 package node
 
@@ -39,7 +39,7 @@ var errReplaced = errors.New("this store has been replaced")
 // node is one run of one store.
 type node struct {
 	Config
-	folder    *datadir.Folder
+	dataDir   *datadir.Dir
 	marker    *marker.Marker
 	space     *diskspace.Monitor
 	dialer    *transport.Dialer
@@ -84,7 +84,7 @@ func runStore(ctx context.Context, cfg Config) error {
 	defer f.Close()
 	mark, release := openMarker(cfg, f)
 	defer release()
-	err = (&node{Config: cfg, folder: f, marker: mark, space: space}).run(ctx)
+	err = (&node{Config: cfg, dataDir: f, marker: mark, space: space}).run(ctx)
 	if errors.Is(err, errReplaced) {
 		aside, err := f.Retire()
 		if err != nil {
@@ -96,7 +96,7 @@ func runStore(ctx context.Context, cfg Config) error {
 }
 
 // openMarker falls back on a marker that lasts only as long as the process.
-func openMarker(cfg Config, f *datadir.Folder) (mark *marker.Marker, release func()) {
+func openMarker(cfg Config, f *datadir.Dir) (mark *marker.Marker, release func()) {
 	mark, release, err := marker.Open(cfg.RunDir, cfg.Dir)
 	if err != nil {
 		cfg.Log.Warn("there is no marker in memory, so after each restart this node will need to hear from its peers; see --run-dir", "reason", err)
@@ -131,11 +131,11 @@ func (n *node) run(ctx context.Context) error {
 	n.ownAddress = grpcPort.Addr().String()
 	n.dialer = &transport.Dialer{Proxy: n.PeerProxy, TLS: dialling}
 	n.transport, err = transport.New(&wire.Identity{
-		Cluster:  n.folder.Cluster,
+		Cluster:  n.dataDir.Cluster,
 		Run:      datadir.RandomID(),
 		Founders: slices.Sorted(slices.Values(n.Peers)),
 		Node: &api.Node{
-			Id: n.folder.Node, Name: n.Name, Store: n.folder.Store, Zone: n.Zone,
+			Id: n.dataDir.Node, Name: n.Name, Store: n.dataDir.Store, Zone: n.Zone,
 			Address: grpcPort.advertised, HttpAddress: httpPort.advertised,
 			OldestFormat: version.Known.Oldest, NewestFormat: version.Known.Newest,
 			Founders: n.founders(slices.Contains(n.Peers, grpcPort.advertised)),
@@ -149,7 +149,7 @@ func (n *node) run(ctx context.Context) error {
 		Transport: n.transport, Dialer: n.dialer, TLS: serving, Certs: n.certs, Dir: n.Dir, AuditLog: n.audit, Log: n.Log,
 		MemoryBytes: n.MemoryBytes, Memory: quota.NewPool(memory.Requests(n.MemoryBytes)),
 	})
-	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.folder.Store))
+	n.Log.Info("listening", "name", n.Name, "grpc", grpcPort.advertised, "http", httpPort.advertised, "store", fmt.Sprintf("%016x", n.dataDir.Store))
 
 	defer n.startSecurity()()
 

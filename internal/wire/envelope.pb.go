@@ -101,7 +101,7 @@ type Envelope struct {
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
 	//	*Envelope_Checksum
-	//	*Envelope_Beat
+	//	*Envelope_Heartbeat
 	//	*Envelope_CrashVector
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -305,10 +305,10 @@ func (x *Envelope) GetChecksum() *Checksum {
 	return nil
 }
 
-func (x *Envelope) GetBeat() *Beat {
+func (x *Envelope) GetHeartbeat() *PeerHeartbeat {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_Beat); ok {
-			return x.Beat
+		if x, ok := x.Body.(*Envelope_Heartbeat); ok {
+			return x.Heartbeat
 		}
 	}
 	return nil
@@ -367,8 +367,8 @@ type Envelope_Checksum struct {
 	Checksum *Checksum `protobuf:"bytes,45,opt,name=checksum,proto3,oneof"`
 }
 
-type Envelope_Beat struct {
-	Beat *Beat `protobuf:"bytes,12,opt,name=beat,proto3,oneof"`
+type Envelope_Heartbeat struct {
+	Heartbeat *PeerHeartbeat `protobuf:"bytes,12,opt,name=heartbeat,proto3,oneof"`
 }
 
 type Envelope_CrashVector struct {
@@ -395,7 +395,7 @@ func (*Envelope_SnapshotAck) isEnvelope_Body() {}
 
 func (*Envelope_Checksum) isEnvelope_Body() {}
 
-func (*Envelope_Beat) isEnvelope_Body() {}
+func (*Envelope_Heartbeat) isEnvelope_Body() {}
 
 func (*Envelope_CrashVector) isEnvelope_Body() {}
 
@@ -1169,7 +1169,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x8a\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x9d\b\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -1196,8 +1196,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
-	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12+\n" +
-	"\x04beat\x18\f \x01(\v2\x15.ledgerline.wire.BeatH\x00R\x04beat\x12A\n" +
+	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12>\n" +
+	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
 	"\x04body\"\xf5\b\n" +
 	"\aRequest\x12'\n" +
@@ -1281,7 +1281,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),            // 11: ledgerline.wire.SnapshotChunk
 	(*SnapshotAck)(nil),              // 12: ledgerline.wire.SnapshotAck
 	(*Checksum)(nil),                 // 13: ledgerline.wire.Checksum
-	(*Beat)(nil),                     // 14: ledgerline.wire.Beat
+	(*PeerHeartbeat)(nil),            // 14: ledgerline.wire.PeerHeartbeat
 	(*CrashVector)(nil),              // 15: ledgerline.wire.CrashVector
 	(*api.WriteRequest)(nil),         // 16: ledgerline.v1.WriteRequest
 	(*api.GetRequest)(nil),           // 17: ledgerline.v1.GetRequest
@@ -1327,7 +1327,7 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	11, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
 	12, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
 	13, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
-	14, // 12: ledgerline.wire.Envelope.beat:type_name -> ledgerline.wire.Beat
+	14, // 12: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
 	15, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
 	16, // 14: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
 	17, // 15: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
@@ -1391,7 +1391,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
 		(*Envelope_Checksum)(nil),
-		(*Envelope_Beat)(nil),
+		(*Envelope_Heartbeat)(nil),
 		(*Envelope_CrashVector)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[2].OneofWrappers = []any{

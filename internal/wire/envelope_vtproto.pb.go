@@ -163,12 +163,12 @@ func (m *Envelope_Checksum) CloneVT() isEnvelope_Body {
 	return r
 }
 
-func (m *Envelope_Beat) CloneVT() isEnvelope_Body {
+func (m *Envelope_Heartbeat) CloneVT() isEnvelope_Body {
 	if m == nil {
-		return (*Envelope_Beat)(nil)
+		return (*Envelope_Heartbeat)(nil)
 	}
-	r := new(Envelope_Beat)
-	r.Beat = m.Beat.CloneVT()
+	r := new(Envelope_Heartbeat)
+	r.Heartbeat = m.Heartbeat.CloneVT()
 	return r
 }
 
@@ -927,8 +927,8 @@ func (this *Envelope_SnapshotAck) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
-func (this *Envelope_Beat) EqualVT(thatIface isEnvelope_Body) bool {
-	that, ok := thatIface.(*Envelope_Beat)
+func (this *Envelope_Heartbeat) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_Heartbeat)
 	if !ok {
 		return false
 	}
@@ -938,12 +938,12 @@ func (this *Envelope_Beat) EqualVT(thatIface isEnvelope_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Beat, that.Beat; p != q {
+	if p, q := this.Heartbeat, that.Heartbeat; p != q {
 		if p == nil {
-			p = &Beat{}
+			p = &PeerHeartbeat{}
 		}
 		if q == nil {
-			q = &Beat{}
+			q = &PeerHeartbeat{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2336,15 +2336,15 @@ func (m *Envelope_SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Envelope_Beat) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope_Heartbeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Envelope_Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope_Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Beat != nil {
-		size, err := m.Beat.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Heartbeat != nil {
+		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3592,14 +3592,14 @@ func (m *Envelope_SnapshotAck) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Envelope_Beat) SizeVT() (n int) {
+func (m *Envelope_Heartbeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Beat != nil {
-		l = m.Beat.SizeVT()
+	if m.Heartbeat != nil {
+		l = m.Heartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4692,7 +4692,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beat", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Heartbeat", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4719,16 +4719,16 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Envelope_Beat); ok {
-				if err := oneof.Beat.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Envelope_Heartbeat); ok {
+				if err := oneof.Heartbeat.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Beat{}
+				v := &PeerHeartbeat{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Envelope_Beat{Beat: v}
+				m.Body = &Envelope_Heartbeat{Heartbeat: v}
 			}
 			iNdEx = postIndex
 		case 13:

@@ -1388,39 +1388,39 @@ func (x *SnapshotAck) GetRefused() bool {
 	return false
 }
 
-// Beat passes between nodes that share a shard.
-type Beat struct {
+// PeerHeartbeat passes between nodes that share a shard.
+type PeerHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The sender has lately heard from the receiver.
 	Hearing bool `protobuf:"varint,3,opt,name=hearing,proto3" json:"hearing,omitempty"`
-	// The sender shares a shard with the receiver, and wants beats in return.
+	// The sender shares a shard with the receiver, and wants heartbeats in return.
 	Wanted bool `protobuf:"varint,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender is about to stop, and wants no leadership.
 	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	// The sender is busy, and its next beat will follow soon.
-	Brisk bool           `protobuf:"varint,9,opt,name=brisk,proto3" json:"brisk,omitempty"`
-	Disk  api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
+	// The sender is busy, and its next heartbeat will follow soon.
+	Fast bool           `protobuf:"varint,9,opt,name=fast,proto3" json:"fast,omitempty"`
+	Disk api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
 	// The sender has a backlog of work, and is in no state to take leadership back.
 	Behind        bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Beat) Reset() {
-	*x = Beat{}
+func (x *PeerHeartbeat) Reset() {
+	*x = PeerHeartbeat{}
 	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Beat) String() string {
+func (x *PeerHeartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Beat) ProtoMessage() {}
+func (*PeerHeartbeat) ProtoMessage() {}
 
-func (x *Beat) ProtoReflect() protoreflect.Message {
+func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1432,54 +1432,54 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Beat.ProtoReflect.Descriptor instead.
-func (*Beat) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
+func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Beat) GetRun() uint64 {
+func (x *PeerHeartbeat) GetRun() uint64 {
 	if x != nil {
 		return x.Run
 	}
 	return 0
 }
 
-func (x *Beat) GetHearing() bool {
+func (x *PeerHeartbeat) GetHearing() bool {
 	if x != nil {
 		return x.Hearing
 	}
 	return false
 }
 
-func (x *Beat) GetWanted() bool {
+func (x *PeerHeartbeat) GetWanted() bool {
 	if x != nil {
 		return x.Wanted
 	}
 	return false
 }
 
-func (x *Beat) GetStopping() bool {
+func (x *PeerHeartbeat) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
 	}
 	return false
 }
 
-func (x *Beat) GetBrisk() bool {
+func (x *PeerHeartbeat) GetFast() bool {
 	if x != nil {
-		return x.Brisk
+		return x.Fast
 	}
 	return false
 }
 
-func (x *Beat) GetDisk() api.Disk_State {
+func (x *PeerHeartbeat) GetDisk() api.Disk_State {
 	if x != nil {
 		return x.Disk
 	}
 	return api.Disk_State(0)
 }
 
-func (x *Beat) GetBehind() bool {
+func (x *PeerHeartbeat) GetBehind() bool {
 	if x != nil {
 		return x.Behind
 	}
@@ -1605,13 +1605,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xc3\x01\n" +
-	"\x04Beat\x12\x10\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xca\x01\n" +
+	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstopping\x12\x14\n" +
-	"\x05brisk\x18\t \x01(\bR\x05brisk\x12-\n" +
+	"\bstopping\x18\b \x01(\bR\bstopping\x12\x12\n" +
+	"\x04fast\x18\t \x01(\bR\x04fast\x12-\n" +
 	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
 	"\x06behind\x18\n" +
 	" \x01(\bR\x06behindB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
@@ -1647,7 +1647,7 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*RejoinAnswer)(nil),    // 14: ledgerline.wire.RejoinAnswer
 	(*SnapshotChunk)(nil),   // 15: ledgerline.wire.SnapshotChunk
 	(*SnapshotAck)(nil),     // 16: ledgerline.wire.SnapshotAck
-	(*Beat)(nil),            // 17: ledgerline.wire.Beat
+	(*PeerHeartbeat)(nil),   // 17: ledgerline.wire.PeerHeartbeat
 	(*api.Member)(nil),      // 18: ledgerline.v1.Member
 	(*api.Consistency)(nil), // 19: ledgerline.v1.Consistency
 	(api.Shard_Kind)(0),     // 20: ledgerline.v1.Shard.Kind
@@ -1673,7 +1673,7 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 16: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
 	5,  // 17: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	8,  // 18: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	21, // 19: ledgerline.wire.Beat.disk:type_name -> ledgerline.v1.Disk.State
+	21, // 19: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name

@@ -503,16 +503,16 @@ func (m *SnapshotAck) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Beat) CloneVT() *Beat {
+func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	if m == nil {
-		return (*Beat)(nil)
+		return (*PeerHeartbeat)(nil)
 	}
-	r := new(Beat)
+	r := new(PeerHeartbeat)
 	r.Run = m.Run
 	r.Hearing = m.Hearing
 	r.Wanted = m.Wanted
 	r.Stopping = m.Stopping
-	r.Brisk = m.Brisk
+	r.Fast = m.Fast
 	r.Disk = m.Disk
 	r.Behind = m.Behind
 	if len(m.unknownFields) > 0 {
@@ -522,7 +522,7 @@ func (m *Beat) CloneVT() *Beat {
 	return r
 }
 
-func (m *Beat) CloneMessageVT() proto.Message {
+func (m *PeerHeartbeat) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1235,7 +1235,7 @@ func (this *SnapshotAck) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Beat) EqualVT(that *Beat) bool {
+func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1253,7 +1253,7 @@ func (this *Beat) EqualVT(that *Beat) bool {
 	if this.Stopping != that.Stopping {
 		return false
 	}
-	if this.Brisk != that.Brisk {
+	if this.Fast != that.Fast {
 		return false
 	}
 	if this.Behind != that.Behind {
@@ -1265,8 +1265,8 @@ func (this *Beat) EqualVT(that *Beat) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Beat) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Beat)
+func (this *PeerHeartbeat) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PeerHeartbeat)
 	if !ok {
 		return false
 	}
@@ -2539,7 +2539,7 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Beat) MarshalVT() (dAtA []byte, err error) {
+func (m *PeerHeartbeat) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2552,12 +2552,12 @@ func (m *Beat) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Beat) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerHeartbeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2584,9 +2584,9 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Brisk {
+	if m.Fast {
 		i--
-		if m.Brisk {
+		if m.Fast {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3155,7 +3155,7 @@ func (m *SnapshotAck) SizeVT() (n int) {
 	return n
 }
 
-func (m *Beat) SizeVT() (n int) {
+func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3173,7 +3173,7 @@ func (m *Beat) SizeVT() (n int) {
 	if m.Stopping {
 		n += 2
 	}
-	if m.Brisk {
+	if m.Fast {
 		n += 2
 	}
 	if m.Behind {
@@ -6210,7 +6210,7 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6233,10 +6233,10 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Beat: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerHeartbeat: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beat: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6311,7 +6311,7 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Stopping = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Brisk", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fast", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6328,7 +6328,7 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Brisk = bool(v != 0)
+			m.Fast = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)

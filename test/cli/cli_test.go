@@ -17,7 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
-// shell runs commands in a folder of its own.
+// shell runs commands in a directory of its own.
 type shell struct {
 	*testing.T
 	dir, addresses string

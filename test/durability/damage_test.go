@@ -162,7 +162,7 @@ func TestATruncatedLogIsAnOldDisk(t *testing.T) {
 	l.recovers(b)
 }
 
-// A copy of a running node's folder can pair data with a log that no longer reaches back to it.
+// A copy of a running node's directory can pair data with a log that no longer reaches back to it.
 func TestDataOlderThanTheLogIsAnOldDisk(t *testing.T) {
 	l := newLab(t, 3, largeNote, smallLog...)
 	l.load(5 * writePause)

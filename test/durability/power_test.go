@@ -88,7 +88,7 @@ func (r *rack) cutPower(stopLoad func(), unsyncedPercent int) {
 	r.power.Unlock()
 	r.stop()
 
-	// The rest of a folder is on the real disk, where the node also looks for its parts.
+	// The rest of a directory is on the real disk, where the node also looks for its parts.
 	for i, dir := range r.dirs {
 		must(r.t, os.WriteFile(filepath.Join(dir, "view"), views[i], 0o600))
 		must(r.t, os.MkdirAll(filepath.Join(dir, "log", "elsewhere"), 0o700))

@@ -43,7 +43,7 @@ func (s *secured) shows(t *testing.T, node int) string {
 	return certs.Serial(conn.ConnectionState().PeerCertificates[0])
 }
 
-// startApart starts a cluster, and gives its operator a copy of the CA's folder. So
+// startApart starts a cluster, and gives its operator a copy of the CA's directory. So
 // the nodes, which have the original, can learn of a revocation only over the network.
 func startApart(t *testing.T) (s *secured, revoke func(node int, serial string) string) {
 	s = &secured{Cluster: localtest.Start(t, local.Config{TLS: true})}

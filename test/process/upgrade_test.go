@@ -45,7 +45,7 @@ func TestTheFormatRisesWithTheLastNodeAndShutsOlderProgramsOut(t *testing.T) {
 		eventually(t, "the node's formats", func() bool { s := status().GetNodes(); return len(s) > i && s[i].Node.NewestFormat == next })
 		check(t, c, "t", 50)
 	}
-	eventually(t, "the next format in every folder", func() bool {
+	eventually(t, "the next format in every directory", func() bool {
 		for _, n := range nodes {
 			if identity, _ := os.ReadFile(n.Dir + "/identity.json"); !strings.Contains(string(identity), fmt.Sprint(`"format": `, next)) {
 				return false

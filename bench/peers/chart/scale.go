@@ -19,7 +19,7 @@ import (
 
 const machinesNote = "\none-core virtual machines, on a tunnelled network with 1 to 2 ms a round trip"
 
-// DrawScale plots the results in a folder like results/scale, into that folder.
+// DrawScale plots the results in a directory like results/scale, into that directory.
 func DrawScale(dir string) error { return errors.Join(drawMachines(dir), drawFaults(dir)) }
 
 func drawMachines(dir string) error {

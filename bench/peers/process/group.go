@@ -14,7 +14,7 @@ import (
 
 const startTimeout = 3 * time.Minute
 
-// Group is some servers and the temporary folder that they work in.
+// Group is some servers and the temporary directory that they work in.
 type Group struct {
 	Dir string
 	// User, unless nil, runs the commands. Signal ends the servers.
@@ -23,7 +23,7 @@ type Group struct {
 	servers []*exec.Cmd
 }
 
-// NewGroup makes the folder.
+// NewGroup makes the directory.
 func NewGroup() (*Group, error) {
 	dir, err := os.MkdirTemp("", "peers-")
 	return &Group{Dir: dir, Signal: syscall.SIGKILL}, err
@@ -91,7 +91,7 @@ func (g *Group) PIDs() (pids []int) {
 	return pids
 }
 
-// Stop ends the servers and deletes the folder.
+// Stop ends the servers and deletes the directory.
 func (g *Group) Stop() {
 	for _, cmd := range g.servers {
 		_ = cmd.Process.Signal(g.Signal)

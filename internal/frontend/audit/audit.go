@@ -1,6 +1,6 @@
 // Package audit keeps a node's record of who changed what through it, and of whom it refused.
 //
-// The record is lines of JSON in the node's own folder, so it needs no catalog. It promises that
+// The record is lines of JSON in the node's own directory, so it needs no catalog. It promises that
 //   - a change is on disk before it is attempted, and its outcome follows under the same id;
 //   - noting a refusal never waits for the disk, and what is not written out is counted;
 //   - it takes at most 96 MiB. Each Topic has files of its own, so that a caller who can
@@ -60,7 +60,7 @@ type Log struct {
 	unwritten atomic.Uint64
 }
 
-// New returns the log of a named node, in a folder that it makes when it first writes.
+// New returns the log of a named node, in a directory that it makes when it first writes.
 func New(dir, node string, process *slog.Logger) *Log {
 	return &Log{dir: dir, node: node, process: process}
 }

@@ -55,7 +55,7 @@ func cluster(nodes int) describe.Status {
 }
 
 // render returns the page as a browser has it once its script has run. With
-// LEDGERLINE_SCREENSHOTS set to a folder, it also leaves a picture there.
+// LEDGERLINE_SCREENSHOTS set to a directory, it also leaves a picture there.
 func render(t *testing.T, api http.Handler, link url.Values) string {
 	t.Helper()
 	browser, err := exec.LookPath("chromium")

@@ -84,7 +84,7 @@ func someCredentials(t *testing.T) *certs.Credentials {
 	if err != nil {
 		t.Fatal(err)
 	}
-	own, err := certs.LoadNode(ca.Folder(certs.Node, "db1"), "db1")
+	own, err := certs.LoadNode(ca.Dir(certs.Node, "db1"), "db1")
 	if err != nil {
 		t.Fatal(err)
 	}

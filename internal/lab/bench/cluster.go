@@ -54,7 +54,7 @@ func ClusterDefaults() ClusterOptions { return ClusterOptions{Nodes: 9, Layout: 
 func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.Addresses, "addr", o.Addresses, "gRPC addresses of a running cluster (default: start one on this machine)")
 	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
-	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this folder (default: a temporary one)")
+	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this directory (default: a temporary one)")
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
 	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes two or more)")
 	l := &o.Layout

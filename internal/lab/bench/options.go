@@ -65,7 +65,7 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&o.Timeout, "timeout", o.Timeout, "how long a call may take")
 	f.IntVar(&o.MaxInFlight, "max-in-flight", o.MaxInFlight, "operations beyond so many at once count as errors")
 	f.StringVar(&o.JSON, "json", o.JSON, "write the results to this file")
-	f.StringVar(&o.Profiles, "profiles", o.Profiles, "write CPU profiles of each run into this folder")
+	f.StringVar(&o.Profiles, "profiles", o.Profiles, "write CPU profiles of each run into this directory")
 }
 
 // settle checks the options and draws a seed.

@@ -3,7 +3,7 @@
 // seed draws, heals it, audits it, and hands the history to the checker.
 //
 // A seed fixes which faults come in which order. It cannot fix how processes
-// interleave, so a failure is studied from what the run leaves in its folder:
+// interleave, so a failure is studied from what the run leaves in its directory:
 //
 //	history.jsonl.gz   every call and its answer
 //	timeline.txt       the faults, and second by second what succeeded

@@ -11,7 +11,7 @@ import (
 
 // Cap has Linux hold each node to a size of memory, its page cache included.
 type Cap struct {
-	// Cgroup is the folder of a memory cgroup, of either version, in which each
+	// Cgroup is the directory of a memory cgroup, of either version, in which each
 	// node gets one of its own. If it is empty, nothing is capped.
 	Cgroup string
 	Bytes  int64

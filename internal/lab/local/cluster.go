@@ -6,7 +6,7 @@
 //
 //	DIR/cluster.json   the nodes; there only once the cluster serves
 //	DIR/ports.json     each node's ports, which a later start takes again
-//	DIR/n1, n2, ...    the nodes' folders
+//	DIR/n1, n2, ...    the nodes' directories
 //	DIR/logs/n1.log    their output
 package local
 
@@ -32,7 +32,7 @@ import (
 type Config struct {
 	// Binary is the ledgerline command. The default is this process's own.
 	Binary string
-	// Nodes is how many to run. A folder that has had more gets them all back.
+	// Nodes is how many to run. A directory that has had more gets them all back.
 	Nodes int
 	Dir   string
 	// Port is the first of two for each node, or 0 for any free ones.

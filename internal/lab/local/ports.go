@@ -41,7 +41,7 @@ func (p *ports) resume(file string, base, nodes int) error {
 	}
 	for _, port := range earlier {
 		if err := p.take(port); err != nil {
-			return fmt.Errorf("%w; is this folder's cluster, or one of its nodes, running already?", err)
+			return fmt.Errorf("%w; is this directory's cluster, or one of its nodes, running already?", err)
 		}
 	}
 	return p.grow(nodes)

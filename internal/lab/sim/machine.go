@@ -55,7 +55,7 @@ type machine struct {
 	stranded uint32
 }
 
-// disk is all that a node keeps in its folder.
+// disk is all that a node keeps in its directory.
 type disk struct {
 	store  uint64
 	node   uint32 // 0 until the store has joined

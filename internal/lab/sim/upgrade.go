@@ -70,7 +70,7 @@ func (m *machine) install(next bool) {
 	}
 }
 
-// upgradeIfRefused is what an operator does for a node that will not start on its folder.
+// upgradeIfRefused is what an operator does for a node that will not start on its directory.
 func (m *machine) upgradeIfRefused() {
 	if m.disk.view.Format > m.newestFormat() {
 		m.note("%s refuses to start, and is upgraded", m)

@@ -33,7 +33,7 @@ const (
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]{0,252}$`)
 
-// Authority is the operator's folder, which has the CA's key.
+// Authority is the operator's directory, which has the CA's key.
 type Authority struct {
 	// New says that OpenOrCreate has just made the CA.
 	New bool
@@ -41,16 +41,16 @@ type Authority struct {
 	ca  tls.Certificate
 }
 
-// Open opens a folder that has a CA.
+// Open opens a directory that has a CA.
 func Open(dir string) (*Authority, error) {
 	ca, err := loadPair(dir, authority)
 	if err != nil {
-		return nil, fmt.Errorf("%w; name the folder that `ledgerline certs` made", err)
+		return nil, fmt.Errorf("%w; name the directory that `ledgerline certs` made", err)
 	}
 	return &Authority{dir: dir, ca: ca}, nil
 }
 
-// OpenOrCreate is Open, but gives a folder that has no trace of a CA a new one, and the first admin's certificate.
+// OpenOrCreate is Open, but gives a directory that has no trace of a CA a new one, and the first admin's certificate.
 func OpenOrCreate(dir string) (*Authority, error) {
 	if exists(certFile(dir, authority)) || exists(keyFile(dir, authority)) {
 		return Open(dir)
@@ -73,8 +73,8 @@ func OpenOrCreate(dir string) (*Authority, error) {
 	return a, err
 }
 
-// Folder returns where a holder's files are, by the first of its names.
-func (a *Authority) Folder(role Role, name string) string {
+// Dir returns where a holder's files are, by the first of its names.
+func (a *Authority) Dir(role Role, name string) string {
 	if role == Admin && name == firstAdmin {
 		return a.dir
 	}
@@ -88,7 +88,7 @@ func (a *Authority) Add(role Role, names ...string) (made bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	dir := a.Folder(role, names[0])
+	dir := a.Dir(role, names[0])
 	if exists(certFile(dir, role)) {
 		had, err := loadPair(dir, role)
 		if err == nil && !slices.Equal(Names(had.Leaf), Names(wanted)) {
@@ -106,7 +106,7 @@ func (a *Authority) Add(role Role, names ...string) (made bool, err error) {
 		}
 	}
 	if role == Node && isLoopback(names[0]) && !exists(certFile(a.dir, Node)) {
-		// Nodes at a loopback address run on this very machine, so they may use this very folder.
+		// Nodes at a loopback address run on this very machine, so they may use this very directory.
 		own := filepath.Join("nodes", names[0])
 		return true, errors.Join(os.Symlink(keyFile(own, Node), keyFile(a.dir, Node)), os.Symlink(certFile(own, Node), certFile(a.dir, Node)))
 	}
@@ -117,10 +117,10 @@ func (a *Authority) Add(role Role, names ...string) (made bool, err error) {
 // valid and is kept with its key in issued/. Given one name, a node keeps all the names that it had.
 func (a *Authority) Renew(names ...string) (old *x509.Certificate, err error) {
 	role := Node
-	if !exists(certFile(a.Folder(Node, names[0]), Node)) {
+	if !exists(certFile(a.Dir(Node, names[0]), Node)) {
 		role = Admin
 	}
-	dir := a.Folder(role, names[0])
+	dir := a.Dir(role, names[0])
 	had, err := readCertificates(certFile(dir, role))
 	if err != nil {
 		return nil, fmt.Errorf("%s has no certificate to renew; `ledgerline certs list` shows who has one", names[0])
@@ -151,7 +151,7 @@ func (a *Authority) issue(wanted *x509.Certificate, write writer) error {
 	if err := create(a.issuedFile(Serial(wanted), ".crt"), made.cert, 0o644); err != nil {
 		return err
 	}
-	return made.write(a.Folder(RoleIn(wanted), wanted.Subject.CommonName), RoleIn(wanted), write)
+	return made.write(a.Dir(RoleIn(wanted), wanted.Subject.CommonName), RoleIn(wanted), write)
 }
 
 func (a *Authority) issuedFile(serial, extension string) string {
@@ -164,7 +164,7 @@ type Issued struct {
 	Renewed, Revoked bool
 }
 
-// List returns all that the folder has made, by role, name and age.
+// List returns all that the directory has made, by role, name and age.
 func (a *Authority) List() (all []Issued, err error) {
 	t, err := a.loadTrust()
 	if err != nil {
@@ -190,8 +190,8 @@ func (a *Authority) List() (all []Issued, err error) {
 	return all, nil
 }
 
-// Revoke adds certificates to the folder's revocation list, and returns that for the nodes.
-// It refuses the folder's own admin certificate, without which the nodes could not be told.
+// Revoke adds certificates to the directory's revocation list, and returns that for the nodes.
+// It refuses the directory's own admin certificate, without which the nodes could not be told.
 func (a *Authority) Revoke(serials ...string) (lists []byte, err error) {
 	t, err := a.loadTrust()
 	if err != nil {

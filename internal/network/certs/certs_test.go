@@ -35,7 +35,7 @@ func withNodes(t *testing.T, hosts ...string) *Authority {
 	return a
 }
 
-func (a *Authority) load(host string) *Credentials { return must(LoadNode(a.Folder(Node, host), host)) }
+func (a *Authority) load(host string) *Credentials { return must(LoadNode(a.Dir(Node, host), host)) }
 
 func showing(cert *x509.Certificate) tls.ConnectionState {
 	return tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{cert}}}
@@ -81,7 +81,7 @@ func TestNoCommandDestroysACertificateOrAKey(t *testing.T) {
 
 func TestAnUnfitCertificateIsNeverTakenUp(t *testing.T) {
 	a := withNodes(t, "db1", "db2")
-	node, dir := a.load("db1"), a.Folder(Node, "db1")
+	node, dir := a.load("db1"), a.Dir(Node, "db1")
 	own := node.Own()
 	install := func(from string, files ...func(string, Role) string) error {
 		for _, file := range files {
@@ -90,9 +90,9 @@ func TestAnUnfitCertificateIsNeverTakenUp(t *testing.T) {
 		_, err := node.ReloadOwn()
 		return err
 	}
-	refused(t, install(a.Folder(Node, "db2"), keyFile), "does not match")
-	refused(t, install(a.Folder(Node, "db2"), certFile), "is for db2, but others reach this node at db1")
-	refused(t, install(withNodes(t, "db1").Folder(Node, "db1"), keyFile, certFile), "unknown authority")
+	refused(t, install(a.Dir(Node, "db2"), keyFile), "does not match")
+	refused(t, install(a.Dir(Node, "db2"), certFile), "is for db2, but others reach this node at db1")
+	refused(t, install(withNodes(t, "db1").Dir(Node, "db1"), keyFile, certFile), "unknown authority")
 	if !node.Own().Equal(own) {
 		t.Error("it has given up the good one")
 	}
@@ -134,7 +134,7 @@ func TestAnAdminsConnectionEndsWithItsCertificate(t *testing.T) {
 		ended := make(chan error)
 		defer Recheck(serving, showing(admin), func(err error) { ended <- err })()
 		refused(t, <-ended, "has expired")
-		_, err := LoadNode(a.Folder(Node, "db1"), "db1")
+		_, err := LoadNode(a.Dir(Node, "db1"), "db1")
 		refused(t, err, "certs renew db1")
 	})
 }

@@ -1,4 +1,4 @@
-// Package certs makes, loads and revokes a cluster's certificates. The operator keeps them in one folder:
+// Package certs makes, loads and revokes a cluster's certificates. The operator keeps them in one directory:
 //
 //	ca.crt                 for every node and every client
 //	ca.key                 for making and revoking certificates; keep it off the nodes
@@ -69,7 +69,7 @@ func Describe(cert *x509.Certificate) string {
 	return fmt.Sprintf("%s certificate %s (%s)", RoleIn(cert), cert.Subject.CommonName, Serial(cert))
 }
 
-// LoadClient returns a client's settings, with the admin's certificate if the folder
+// LoadClient returns a client's settings, with the admin's certificate if the directory
 // has it. If it has a revocation list, they refuse the nodes on that.
 func LoadClient(dir string) (*tls.Config, error) {
 	t, err := loadTrust(dir)

@@ -41,12 +41,12 @@ func LoadNode(dir, host string) (*Credentials, error) {
 	return c, nil
 }
 
-// ReloadOwn takes up the certificate in the folder, and reports whether it is a new one.
+// ReloadOwn takes up the certificate in the directory, and reports whether it is a new one.
 // If it is unfit, as while its two files are being replaced, the one in use stays.
 func (c *Credentials) ReloadOwn() (changed bool, err error) {
 	pair, err := loadPair(c.dir, Node)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("%w; this node needs the folder nodes/%s that `ledgerline certs %[2]s` makes", err, c.host)
+		return false, fmt.Errorf("%w; this node needs the directory nodes/%s that `ledgerline certs %[2]s` makes", err, c.host)
 	} else if err != nil {
 		return false, err
 	}
@@ -80,19 +80,19 @@ func (c *Credentials) Fit(cert *x509.Certificate) error {
 	return nil
 }
 
-// ReloadLists takes in the folder's revocation list, if it has one, and returns the serial numbers that are news.
+// ReloadLists takes in the directory's revocation list, if it has one, and returns the serial numbers that are news.
 func (c *Credentials) ReloadLists() (news []string, err error) {
 	return c.learnFile(filepath.Join(c.dir, ListFile))
 }
 
-// Restore takes in what Save has kept in a folder.
+// Restore takes in what Save has kept in a directory.
 func (c *Credentials) Restore(dir string) error {
 	_, err := c.learnFile(filepath.Join(dir, ListFile))
 	return err
 }
 
-// Save keeps the revocation lists in a folder, unless it has them. That is the
-// node's data folder, since it need not be able to write to that of its certificate.
+// Save keeps the revocation lists in a directory, unless it has them. That is the
+// node's data directory, since it need not be able to write to that of its certificate.
 func (c *Credentials) Save(dir string) error {
 	c.saving.Lock()
 	defer c.saving.Unlock()

@@ -38,7 +38,7 @@ type trust struct {
 // revocations never change once they are shared.
 type revocations struct {
 	// lists has only those that no other includes. Each list that is made includes
-	// the ones before it, so there are several only if the CA's folder has been copied.
+	// the ones before it, so there are several only if the CA's directory has been copied.
 	lists   []*x509.RevocationList
 	serials map[string]bool
 }

@@ -3,7 +3,7 @@ package liveness
 import "time"
 
 // Others lead better than a node that cannot sync. So a node tries its disk now and then,
-// and stops beating while a try is stuck.
+// and sends no heartbeats while a try is stuck.
 
 const (
 	probeInterval = time.Second

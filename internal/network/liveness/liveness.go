@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	// Interval is the time between beats.
+	// Interval is the time between heartbeats.
 	Interval = 100 * time.Millisecond
-	// DefaultSilence forgives two lost beats, or one retransmission by TCP.
+	// DefaultSilence forgives two lost heartbeats, or one retransmission by TCP.
 	DefaultSilence = 350 * time.Millisecond
 	// A longer gap between ticks is a pause of this node.
 	pauseAfter = Interval
-	// A peer that shares no shard with this node is beaten for this long after it asked.
+	// A peer that shares no shard with this node is sent heartbeats for this long after it asked.
 	wantedFor = 3 * time.Second
 )
 
@@ -40,27 +40,27 @@ type Peer struct {
 
 // Events is where a Monitor's conclusions go.
 type Events interface {
-	Send(node uint32, beat *wire.Beat)
+	Send(node uint32, heartbeat *wire.PeerHeartbeat)
 	Changed(node uint32, peer Peer)
 	// Sync writes something to the disk, and calls done once it is synced.
 	Sync(done func())
 }
 
-// Monitor sends and hears one node's beats.
+// Monitor sends and hears one node's heartbeats.
 type Monitor struct {
 	events   Events
 	run      uint64
 	silence  time.Duration
 	peers    []*watched // by node
 	lastTick time.Duration
-	lastBeat time.Duration
+	sentAt   time.Duration
 	stopping bool
 	disk     disk
 
-	space            api.Disk_State
-	behindUntil      time.Duration
-	brisk, saidBrisk bool
-	// Between two beats of a peer that was beating briskly.
+	space          api.Disk_State
+	behindUntil    time.Duration
+	fast, saidFast bool
+	// Between two heartbeats of a peer that was sending fast heartbeats.
 	longestGap, longestGapAt time.Duration
 }
 
@@ -68,7 +68,7 @@ type watched struct {
 	Peer
 	node        uint32
 	sharesShard bool
-	brisk       bool
+	fast        bool
 	wantedUntil time.Duration
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
@@ -77,7 +77,7 @@ type watched struct {
 
 // New makes the monitor of a run.
 func New(events Events, run uint64, silence, now time.Duration) *Monitor {
-	return &Monitor{events: events, run: run, silence: silence, lastTick: now, lastBeat: now - Interval}
+	return &Monitor{events: events, run: run, silence: silence, lastTick: now, sentAt: now - Interval}
 }
 
 // Watch sets the nodes that share a shard with this one. They must be sorted.
@@ -108,53 +108,53 @@ func (m *Monitor) Tick(now time.Duration) {
 			m.setDown(p, true, now)
 		}
 	}
-	due := now-m.lastBeat >= Interval*3/4
-	if due || m.brisk || m.saidBrisk {
-		m.beatAll(now)
+	due := now-m.sentAt >= Interval*3/4
+	if due || m.fast || m.saidFast {
+		m.sendToAll(now)
 	}
 	if !due {
 		m.probeDisk(now)
 	}
 }
 
-// Heard takes a peer's beat.
-func (m *Monitor) Heard(node uint32, beat *wire.Beat, now time.Duration) {
+// Heard takes a peer's heartbeat.
+func (m *Monitor) Heard(node uint32, heartbeat *wire.PeerHeartbeat, now time.Duration) {
 	p := m.peer(node, now)
-	restarted := beat.Run != p.run
+	restarted := heartbeat.Run != p.run
 	if restarted && p.run != 0 {
 		m.setDown(p, true, now) // Whatever it led, it no longer does.
 	}
-	if p.brisk && !restarted {
+	if p.fast && !restarted {
 		m.noteGap(now-p.heardAt, now)
 	}
-	p.run, p.heardAt, p.brisk = beat.Run, now, beat.Brisk
-	if beat.Wanted {
+	p.run, p.heardAt, p.fast = heartbeat.Run, now, heartbeat.Fast
+	if heartbeat.Wanted {
 		p.wantedUntil = now + wantedFor
 	}
-	if beat.Hearing || restarted {
+	if heartbeat.Hearing || restarted {
 		p.deafSince = 0
 	} else if p.deafSince == 0 {
 		p.deafSince = now
 	}
-	if p.Stopping != beat.Stopping {
-		p.Stopping = beat.Stopping
+	if p.Stopping != heartbeat.Stopping {
+		p.Stopping = heartbeat.Stopping
 		m.events.Changed(node, p.Peer)
 	}
-	if p.Disk != beat.Disk {
-		p.Disk = beat.Disk
+	if p.Disk != heartbeat.Disk {
+		p.Disk = heartbeat.Disk
 		m.events.Changed(node, p.Peer)
 	}
-	if p.Behind != beat.Behind {
-		p.Behind, p.Since = beat.Behind, now
+	if p.Behind != heartbeat.Behind {
+		p.Behind, p.Since = heartbeat.Behind, now
 		m.events.Changed(node, p.Peer)
 	}
 	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
 	if restarted {
-		m.beat(p, now)
+		m.send(p, now)
 	}
 }
 
-// Disconnected marks a node as down until its next beat.
+// Disconnected marks a node as down until its next heartbeat.
 func (m *Monitor) Disconnected(node uint32, now time.Duration) {
 	if i, ok := m.find(node); ok {
 		m.setDown(m.peers[i], true, now)
@@ -170,7 +170,7 @@ func (m *Monitor) SetDisk(state api.Disk_State) { m.space = state }
 // Stop tells the peers to hand this node no leadership.
 func (m *Monitor) Stop(now time.Duration) {
 	m.stopping = true
-	m.beatAll(now)
+	m.sendToAll(now)
 }
 
 // paused forgives the silence that this node was not awake to break.
@@ -180,19 +180,19 @@ func (m *Monitor) paused(gap, now time.Duration) {
 	}
 }
 
-func (m *Monitor) beatAll(now time.Duration) {
-	m.lastBeat, m.saidBrisk = now, m.brisk
+func (m *Monitor) sendToAll(now time.Duration) {
+	m.sentAt, m.saidFast = now, m.fast
 	if m.disk.stuck(now) {
 		return // Others lead better than a node that cannot sync.
 	}
 	for _, p := range m.peers {
-		m.beat(p, now)
+		m.send(p, now)
 	}
 }
 
-func (m *Monitor) beat(p *watched, now time.Duration) {
-	m.events.Send(p.node, &wire.Beat{
-		Run: m.run, Stopping: m.stopping, Brisk: m.saidBrisk, Behind: now < m.behindUntil,
+func (m *Monitor) send(p *watched, now time.Duration) {
+	m.events.Send(p.node, &wire.PeerHeartbeat{
+		Run: m.run, Stopping: m.stopping, Fast: m.saidFast, Behind: now < m.behindUntil,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, Disk: m.space,
 	})
 }

@@ -12,10 +12,10 @@ const thisRun = 11
 // node is a monitor that watches nodes 2 and 3, and all that it has concluded.
 type node struct {
 	*Monitor
-	now   time.Duration
-	peers map[uint32]Peer
-	beats int
-	syncs []func()
+	now        time.Duration
+	peers      map[uint32]Peer
+	heartbeats int
+	syncs      []func()
 }
 
 func newNode() *node {
@@ -25,16 +25,16 @@ func newNode() *node {
 	return n
 }
 
-func (n *node) Send(uint32, *wire.Beat)      { n.beats++ }
-func (n *node) Changed(id uint32, peer Peer) { n.peers[id] = peer }
-func (n *node) Sync(done func())             { n.syncs = append(n.syncs, done) }
+func (n *node) Send(uint32, *wire.PeerHeartbeat) { n.heartbeats++ }
+func (n *node) Changed(id uint32, peer Peer)     { n.peers[id] = peer }
+func (n *node) Sync(done func())                 { n.syncs = append(n.syncs, done) }
 
-// live ticks for a while, hearing a beat from node 2 each time unless it is nil.
-func (n *node) live(d time.Duration, beat *wire.Beat) {
+// live ticks for a while, hearing a heartbeat from node 2 each time unless it is nil.
+func (n *node) live(d time.Duration, heartbeat *wire.PeerHeartbeat) {
 	for end := n.now + d; n.now < end; {
 		n.now += Interval / 2
-		if beat != nil {
-			n.Heard(2, beat, n.now)
+		if heartbeat != nil {
+			n.Heard(2, heartbeat, n.now)
 		}
 		n.Tick(n.now)
 	}
@@ -43,31 +43,31 @@ func (n *node) live(d time.Duration, beat *wire.Beat) {
 func TestAPeerIsDownWhenSilentOrDeaf(t *testing.T) {
 	n := newNode()
 	for _, step := range []struct {
-		beat *wire.Beat
-		down bool
-	}{{&wire.Beat{Run: 20, Hearing: true}, false}, {nil, true}, {&wire.Beat{Run: 20, Hearing: true}, false}, {&wire.Beat{Run: 20}, true}} {
-		if n.live(DefaultSilence+Interval, step.beat); n.peers[2].Down != step.down {
-			t.Fatalf("after beats of %v, down is %v", step.beat, n.peers[2].Down)
+		heartbeat *wire.PeerHeartbeat
+		down      bool
+	}{{&wire.PeerHeartbeat{Run: 20, Hearing: true}, false}, {nil, true}, {&wire.PeerHeartbeat{Run: 20, Hearing: true}, false}, {&wire.PeerHeartbeat{Run: 20}, true}} {
+		if n.live(DefaultSilence+Interval, step.heartbeat); n.peers[2].Down != step.down {
+			t.Fatalf("after heartbeats of %v, down is %v", step.heartbeat, n.peers[2].Down)
 		}
 	}
 }
 
-func TestABriskPeerIsMissedSoonerUnlessItHasLatelyBeenLate(t *testing.T) {
+func TestAPeerWithFastHeartbeatsIsMissedSoonerUnlessItHasLatelyBeenLate(t *testing.T) {
 	const soon = DefaultSilence * 4 / 7
-	brisk := &wire.Beat{Run: 20, Hearing: true, Brisk: true}
+	fast := &wire.PeerHeartbeat{Run: 20, Hearing: true, Fast: true}
 	n := newNode()
 	for i, want := range []bool{true, false} { // The first silence is the lateness.
-		n.live(time.Second, brisk)
+		n.live(time.Second, fast)
 		if n.live(soon, nil); n.peers[2].Down != want {
 			t.Fatalf("after silence %d, down is %v", i, !want)
 		}
 	}
-	n.live(time.Minute, brisk)
-	n.live(Interval/2, &wire.Beat{Run: 20, Hearing: true})
+	n.live(time.Minute, fast)
+	n.live(Interval/2, &wire.PeerHeartbeat{Run: 20, Hearing: true})
 	if n.live(soon, nil); n.peers[2].Down {
 		t.Error("a peer that said it would slow down is down")
 	}
-	n.live(Interval, brisk)
+	n.live(Interval, fast)
 	if n.live(soon, nil); !n.peers[2].Down {
 		t.Error("the lateness is not forgotten")
 	}
@@ -84,8 +84,8 @@ func TestANodeDoesNotBlameItsPeersForItsOwnPause(t *testing.T) {
 func TestANodeThatCannotSyncFallsSilent(t *testing.T) {
 	n := newNode()
 	n.live(stuckAfter+2*Interval, nil)
-	n.beats = 0
-	if n.live(time.Second, nil); n.beats > 0 {
-		t.Error("it still beats")
+	n.heartbeats = 0
+	if n.live(time.Second, nil); n.heartbeats > 0 {
+		t.Error("it still sends heartbeats")
 	}
 }

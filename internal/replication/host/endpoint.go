@@ -128,7 +128,7 @@ func (p *endpoint) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bo
 func (p *endpoint) receive(from uint32, e *wire.Envelope) {
 	switch {
 	case e.NextHop != 0:
-		p.host.keeper.proxy.Take(p, from, e)
+		p.host.control.proxy.Take(p, from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
 	case e.Call != 0:

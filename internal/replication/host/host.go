@@ -2,7 +2,7 @@
 // link to each peer.
 //
 // It owns the node's lanes. Replicas are spread over the workers' lanes by
-// shard id. One more lane belongs to the node itself, for its beats and its
+// shard id. One more lane belongs to the node itself, for its heartbeats and its
 // agent, so that a busy worker never makes the node seem dead.
 //
 // The host starts no goroutine outside Run, and reads the time only from its
@@ -12,7 +12,7 @@
 //	admission.go  which of the clients' requests a lane refuses
 //	endpoint.go   a lane's envelopes, in and out
 //	worker.go     a lane of replicas
-//	keeper.go     the node's own lane
+//	control.go     the node's own lane
 //	compact.go    keeping the log within its size
 package host
 
@@ -103,9 +103,9 @@ type Host struct {
 	cfg       Config
 	view      atomic.Pointer[topology.View]
 	loop      *sched.Loop
-	keeper    *keeper
+	control   *control
 	workers   []*worker
-	endpoints []*endpoint // the keeper's, then the workers'
+	endpoints []*endpoint // the control lane's, then the workers'
 	offloads  sync.WaitGroup
 
 	terms            replica.Terms
@@ -138,8 +138,8 @@ func New(cfg Config) *Host {
 
 	h.loop = sched.NewLoop(cfg.Clock)
 	h.loop.Postpone = cfg.Postpone
-	h.keeper = newKeeper(h)
-	h.keeper.openLog()
+	h.control = newControl(h)
+	h.control.openLog()
 	for range max(cfg.Lanes, 1) {
 		h.workers = append(h.workers, newWorker(h))
 	}
@@ -148,7 +148,7 @@ func New(cfg Config) *Host {
 		h.counters.Damage.Add(1)
 	}
 	h.recover()
-	h.keeper.lane.Post(h.keeper.start)
+	h.control.lane.Post(h.control.start)
 	return h
 }
 
@@ -200,16 +200,16 @@ func (h *Host) Step() (worked bool, next time.Duration) { return h.loop.Step() }
 
 // Call sends a request to a shard's leader, wherever it is. Done must not block.
 func (h *Host) Call(id uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	h.keeper.lane.Post(func() { h.keeper.Call(id, req, timeout, done) })
+	h.control.lane.Post(func() { h.control.Call(id, req, timeout, done) })
 }
 
 // Disconnected says that the link to a node broke, or could not be made.
 func (h *Host) Disconnected(node uint32) {
-	h.keeper.lane.Post(func() { h.keeper.monitor.Disconnected(node, h.cfg.Clock.Now()) })
+	h.control.lane.Post(func() { h.control.monitor.Disconnected(node, h.cfg.Clock.Now()) })
 }
 
 // Met says that a node which the view does not list can be reached.
-func (h *Host) Met(node uint32) { h.keeper.lane.Post(func() { h.keeper.agent.Met(node) }) }
+func (h *Host) Met(node uint32) { h.control.lane.Post(func() { h.control.agent.Met(node) }) }
 
 // GiveUp passes an operator's word on to this node's replica of the catalog.
 func (h *Host) GiveUp(lost *wire.Lost) {
@@ -225,7 +225,7 @@ func (h *Host) Rebuild(shard uint32, reason string) {
 
 // HandOver returns once this node leads no shard that another could, or the context ends.
 func (h *Host) HandOver(ctx context.Context) {
-	h.keeper.lane.Post(func() { h.keeper.monitor.Stop(h.cfg.Clock.Now()) })
+	h.control.lane.Post(func() { h.control.monitor.Stop(h.cfg.Clock.Now()) })
 	for _, w := range h.workers {
 		w.lane.Post(w.replicas.Stop)
 	}

@@ -175,8 +175,8 @@ func TestANodeShowsNoTermForAReplicaThatItDoesNotHave(t *testing.T) {
 	s := newSite(t)
 	s.shows(2, 0)
 	without := s.View().Apply(&api.Delta{Since: 1, Version: 2, RemovedShards: []uint32{ownShard}})
-	s.keeper.SetView(without)
-	s.keeper.ViewSaved(without)
+	s.control.SetView(without)
+	s.control.ViewSaved(without)
 	s.settle()
 	s.shows(1, 0)
 }

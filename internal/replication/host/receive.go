@@ -47,7 +47,7 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 		}
 	}
 	if req.Priority() == wire.Urgent {
-		w.lane.Hurry(serve)
+		w.lane.PostUrgent(serve)
 	} else {
 		w.lane.Post(serve)
 	}
@@ -103,7 +103,7 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 			continue
 		}
 		if urgent {
-			p.lane.Hurry(func() { p.receiveAll(from, left, true) })
+			p.lane.PostUrgent(func() { p.receiveAll(from, left, true) })
 		}
 		if plain {
 			p.lane.Post(func() { p.receiveAll(from, left, false) })
@@ -148,7 +148,7 @@ func (h *Host) workerOf(id uint32) *worker {
 
 func (h *Host) endpointOf(e *wire.Envelope) *endpoint {
 	if e.ToShard == 0 || e.NextHop != 0 {
-		return h.keeper.endpoint
+		return h.control.endpoint
 	}
 	return h.workerOf(e.ToShard).endpoint
 }

@@ -36,7 +36,7 @@ func newWorker(h *Host) *worker {
 	w.admission.init(h.cfg.ShedAfter)
 	w.endpoint = newEndpoint(h, w)
 	w.replicas = replica.NewSet(replica.Site{
-		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.keeper.firstRun, Incarnation: h.keeper.meta.Incarnation,
+		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.control.firstRun, Incarnation: h.control.meta.Incarnation,
 		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
 		Lane: w.lane, Router: w.router,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,

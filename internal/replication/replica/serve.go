@@ -25,7 +25,7 @@ const (
 // requests are those that a replica has taken. Answered ones are swept out at each tick.
 type requests struct {
 	served   []*shard.Request // given to the Leader
-	followed []*shard.Request // given to the Reader, or being warmed
+	followed []*shard.Request // given to the Reader, or being prefetched
 	parked   []parked         // waiting for an election
 	places   map[uint64]int   // how many of them each account has
 }
@@ -41,7 +41,7 @@ func (s *Set) Serve(id uint32, req *shard.Request) {
 		if r.dirty && r.raft.BasicStatus().GetCommit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
-		if !r.warm(req) {
+		if !r.prefetch(req) {
 			r.serve(req)
 		}
 		return

@@ -15,7 +15,7 @@
 //	barrier.go     making sure that a leader still leads, for reads
 //	follow.go      reads on a follower
 //	serve.go       requests, their deadlines, and who answers them
-//	warm.go        keeping reads that go to the disk off the lane
+//	prefetch.go    keeping reads that go to the disk off the lane
 //	snapshot.go    streaming a shard's state to a replica that is far behind
 //	consistency.go finding a replica whose state differs from the others'
 //	checksum.go    hashing a span of the state for that
@@ -102,7 +102,7 @@ type Set struct {
 	wantingRounds []*term
 	afterSync     []func()
 	transfers     int // snapshots being sent
-	warmer        warmer
+	prefetcher    prefetcher
 	checkTurn     checkTurn
 	stopping      bool
 	scratch       outgoing

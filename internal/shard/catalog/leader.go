@@ -53,7 +53,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 	if m.last != nil {
 		l.last = m.last.CloneVT()
 	}
-	// The node knows more than the log in a cluster that has just been founded,
+	// The node knows more than the log in a cluster that has just been bootstrapped,
 	// and in one whose operator has given up on the log's newest entries.
 	newest := m.view
 	if view := term.View(); view.Version > newest.Version {

@@ -10,19 +10,19 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-func (l *leader) heartbeat(r *shard.Request, beat *wire.Heartbeat) {
+func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	reply := &wire.CatalogReply{}
 	// A store that has been forgotten is not listened to, but does get the news.
-	if n := l.ahead.Node(beat.Node); n != nil {
+	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool
-		fresh, reply.Resend = l.roll.hear(beat)
-		if fresh && beat.Moved != nil {
-			l.change(func(e *edit) { relocate(e, n, beat.Moved) })
+		fresh, reply.Resend = l.roll.hear(heartbeat)
+		if fresh && heartbeat.Moved != nil {
+			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
 		}
 		l.roll.contact(n.Id).version = l.machine.view.Version
 	}
-	if beat.Version < l.machine.view.Version {
-		reply.Delta = l.machine.since(beat.Version)
+	if heartbeat.Version < l.machine.view.Version {
+		reply.Delta = l.machine.since(heartbeat.Version)
 	}
 	answer(r, reply)
 }
@@ -58,9 +58,9 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 		switch {
 		case known.Store != n.Store:
 		case !current(known):
-			return 0, api.Errorf(api.Error_FORBIDDEN, "this folder's store has been replaced by a newer one named %q; start the node on an empty folder", known.Name)
+			return 0, api.Errorf(api.Error_FORBIDDEN, "this directory's store has been replaced by a newer one named %q; start the node on an empty directory", known.Name)
 		case known.Name != n.Name:
-			return 0, api.Errorf(api.Error_FORBIDDEN, "this folder belongs to node %q; use that name, or an empty folder", known.Name)
+			return 0, api.Errorf(api.Error_FORBIDDEN, "this directory belongs to node %q; use that name, or an empty directory", known.Name)
 		default:
 			return known.Id, nil
 		}

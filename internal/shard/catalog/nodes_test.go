@@ -246,11 +246,11 @@ func TestIdleNodeCostsOneSmallCallASecond(t *testing.T) {
 	w := newWorld(t, nodes)
 	w.do(w.createTable("orders", 400))
 	w.run(2 * time.Second)
-	w.beats, w.bytes = 0, 0
+	w.heartbeats, w.bytes = 0, 0
 	w.run(seconds * time.Second)
-	t.Logf("%d heartbeats a second, of %d bytes", w.beats/seconds, w.bytes/w.beats)
-	if w.beats > nodes*seconds*5/4 || w.bytes > 64*w.beats {
-		t.Errorf("%d heartbeats, of %d bytes in all", w.beats, w.bytes)
+	t.Logf("%d heartbeats a second, of %d bytes", w.heartbeats/seconds, w.bytes/w.heartbeats)
+	if w.heartbeats > nodes*seconds*5/4 || w.bytes > 64*w.heartbeats {
+		t.Errorf("%d heartbeats, of %d bytes in all", w.heartbeats, w.bytes)
 	}
 }
 

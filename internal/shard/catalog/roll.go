@@ -133,40 +133,40 @@ func (r *roll) admit(node uint32, run uint64) {
 
 // hear takes in a heartbeat. It is fresh unless it is a repeat, is late, or
 // follows one that was missed; then the node must resend everything.
-func (r *roll) hear(beat *wire.Heartbeat) (fresh, resend bool) {
-	c := r.contact(beat.Node)
-	sameRun := beat.Run == c.run
+func (r *roll) hear(heartbeat *wire.Heartbeat) (fresh, resend bool) {
+	c := r.contact(heartbeat.Node)
+	sameRun := heartbeat.Run == c.run
 	switch {
-	case sameRun && beat.Sequence <= c.sequence:
-		return false, !r.heard.up(beat.Node)
-	case !sameRun && beat.Run == c.formerRun && r.heard.up(beat.Node):
+	case sameRun && heartbeat.Sequence <= c.sequence:
+		return false, !r.heard.up(heartbeat.Node)
+	case !sameRun && heartbeat.Run == c.formerRun && r.heard.up(heartbeat.Node):
 		return false, true
-	case !beat.Whole && (!sameRun || beat.Sequence != c.sequence+1 || !r.heard.up(beat.Node)):
+	case !heartbeat.Whole && (!sameRun || heartbeat.Sequence != c.sequence+1 || !r.heard.up(heartbeat.Node)):
 		return false, true
 	}
 	if !sameRun {
-		c.formerRun, c.run = c.run, beat.Run
+		c.formerRun, c.run = c.run, heartbeat.Run
 	}
-	c.at, c.sequence, c.held = r.env.Now(), beat.Sequence, beat.Version
-	c.saved = beat.SavedVersion
+	c.at, c.sequence, c.held = r.env.Now(), heartbeat.Sequence, heartbeat.Version
+	c.saved = heartbeat.SavedVersion
 
-	h := Heard{Replicas: int(beat.Replicas), Traffic: beat.Traffic, Damage: beat.Damage, Disk: beat.Disk, MemoryBytes: int(beat.MemoryBytes), Lanes: int(beat.Lanes)}
-	if !beat.Whole {
-		h.Reports = r.heard[beat.Node].Reports
+	h := Heard{Replicas: int(heartbeat.Replicas), Traffic: heartbeat.Traffic, Damage: heartbeat.Damage, Disk: heartbeat.Disk, MemoryBytes: int(heartbeat.MemoryBytes), Lanes: int(heartbeat.Lanes)}
+	if !heartbeat.Whole {
+		h.Reports = r.heard[heartbeat.Node].Reports
 	}
-	for _, report := range beat.Reports {
+	for _, report := range heartbeat.Reports {
 		if i, ok := h.find(report.Shard); ok {
 			h.Reports[i] = report
 		} else {
 			h.Reports = slices.Insert(h.Reports, i, report)
 		}
 	}
-	for _, id := range beat.Ended {
+	for _, id := range heartbeat.Ended {
 		if i, ok := h.find(id); ok {
 			h.Reports = slices.Delete(h.Reports, i, i+1)
 		}
 	}
-	r.heard[beat.Node] = h
+	r.heard[heartbeat.Node] = h
 	return true, false
 }
 

@@ -40,8 +40,8 @@ type world struct {
 	// serve answers the catalog's calls to other shards.
 	serve func(shard uint32, req *wire.Request) *wire.Reply
 	// unruly has the network lose, delay and repeat the agents' calls.
-	unruly       bool
-	beats, bytes int
+	unruly            bool
+	heartbeats, bytes int
 }
 
 type event struct {
@@ -260,7 +260,7 @@ func (n *fakeNode) Call(_ uint32, req *wire.Request, timeout time.Duration, done
 			done(reply)
 		}
 	})
-	n.beats++
+	n.heartbeats++
 	n.bytes += req.SizeVT()
 	delays := []time.Duration{time.Millisecond}
 	if n.unruly {

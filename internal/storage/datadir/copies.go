@@ -12,7 +12,7 @@ import (
 const copySuffix = ".copy"
 
 // replaceTwice writes the original first, so that it is never the older of the two.
-func (f *Folder) replaceTwice(name string, data []byte) error {
+func (f *Dir) replaceTwice(name string, data []byte) error {
 	if err := f.replace(name, data); err != nil {
 		return err
 	}
@@ -20,7 +20,7 @@ func (f *Folder) replaceTwice(name string, data []byte) error {
 }
 
 // readEither offers a file to accept, and if need be its copy. It then makes the two the same.
-func (f *Folder) readEither(name string, accept func([]byte) bool) error {
+func (f *Dir) readEither(name string, accept func([]byte) bool) error {
 	original, originalErr := os.ReadFile(f.path(name))
 	second, secondErr := os.ReadFile(f.path(name + copySuffix))
 	if errors.Is(originalErr, os.ErrPermission) {

@@ -9,7 +9,7 @@
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
 //
 // Joining writes the view, then makes the log and the data, and only then names
-// the cluster in the identity. So a crash leaves either a blank folder, of which
+// the cluster in the identity. So a crash leaves either a blank directory, of which
 // no replica has used anything, or one that should have all its parts.
 package datadir
 
@@ -43,9 +43,9 @@ const (
 		"keep the old one until `ledgerline status --check` passes, since it may hold the last copy of a shard"
 )
 
-// Identity says whose a folder is. Cluster and Node are 0 while it is blank.
+// Identity says whose a directory is. Cluster and Node are 0 while it is blank.
 type Identity struct {
-	// Format is the newest data format that anything in the folder may be in.
+	// Format is the newest data format that anything in the directory may be in.
 	Format  uint32 `json:"format"`
 	Name    string `json:"name"`
 	Store   uint64 `json:"store,string"`
@@ -61,59 +61,59 @@ func (i Identity) sum() uint64 {
 	return xxhash.Sum64(text)
 }
 
-// Folder is a directory that this process has locked.
-type Folder struct {
+// Dir is a directory that this process has locked.
+type Dir struct {
 	Identity
 	// Created says that Open made the store.
 	Created bool
-	// Damage lists what has been found wrong, and has not kept the folder from being used.
+	// Damage lists what has been found wrong, and has not kept the directory from being used.
 	Damage []error
 	dir    string
 	lock   *flock.Flock
 }
 
-// Open locks a named node's folder, and makes it a blank one if it is new.
-func Open(dir, name string) (*Folder, error) {
+// Open locks a named node's directory, and makes it a blank one if it is new.
+func Open(dir, name string) (*Dir, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, "LOCK"))}
+	f := &Dir{dir: dir, lock: flock.New(filepath.Join(dir, "LOCK"))}
 	if locked, err := f.lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("lock folder %s: %w", dir, err)
+		return nil, fmt.Errorf("lock directory %s: %w", dir, err)
 	} else if !locked {
-		return nil, fmt.Errorf("folder %s is in use by another node", dir)
+		return nil, fmt.Errorf("directory %s is in use by another node", dir)
 	}
 	if err := f.load(name); err != nil {
 		f.Close()
-		return nil, fmt.Errorf("folder %s: %w", dir, err)
+		return nil, fmt.Errorf("directory %s: %w", dir, err)
 	}
 	return f, nil
 }
 
-// Close unlocks the folder.
-func (f *Folder) Close() { _ = f.lock.Close() }
+// Close unlocks the directory.
+func (f *Dir) Close() { _ = f.lock.Close() }
 
-// Blank reports whether the folder has yet to join a cluster.
-func (f *Folder) Blank() bool { return f.Cluster == 0 }
+// Blank reports whether the directory has yet to join a cluster.
+func (f *Dir) Blank() bool { return f.Cluster == 0 }
 
 // LogDir is where the Raft log lives.
-func (f *Folder) LogDir() string { return f.path(logDir) }
+func (f *Dir) LogDir() string { return f.path(logDir) }
 
 // DataDir is where the storage engine lives.
-func (f *Folder) DataDir() string { return f.path(dataDir) }
+func (f *Dir) DataDir() string { return f.path(dataDir) }
 
 // DamagedDir is where a damaged storage engine is set aside.
-func (f *Folder) DamagedDir() string { return f.path(damagedDir) }
+func (f *Dir) DamagedDir() string { return f.path(damagedDir) }
 
-// Join makes the folder a cluster's for good. Its view, log and data must exist.
-func (f *Folder) Join(cluster uint64, node uint32) error {
+// Join makes the directory a cluster's for good. Its view, log and data must exist.
+func (f *Dir) Join(cluster uint64, node uint32) error {
 	f.Cluster, f.Node = cluster, node
 	return f.saveIdentity()
 }
 
 // SaveView durably replaces the copy of the catalog. A new data format goes into
-// the identity first, which is all that an older program reads before it refuses the folder.
-func (f *Folder) SaveView(whole *api.Delta) error {
+// the identity first, which is all that an older program reads before it refuses the directory.
+func (f *Dir) SaveView(whole *api.Delta) error {
 	if whole.Format > f.Format {
 		if err := version.Known.Check(whole.Format); err != nil {
 			return fmt.Errorf("the cluster's %w", err)
@@ -131,7 +131,7 @@ func (f *Folder) SaveView(whole *api.Delta) error {
 }
 
 // LoadView returns what SaveView last saved.
-func (f *Folder) LoadView() (*api.Delta, error) {
+func (f *Dir) LoadView() (*api.Delta, error) {
 	var whole *api.Delta
 	err := f.readEither(viewFile, func(data []byte) bool {
 		end := len(data) - checksumSize
@@ -140,14 +140,14 @@ func (f *Folder) LoadView() (*api.Delta, error) {
 			whole.UnmarshalVTUnsafe(data[:end]) == nil && whole.Cluster == f.Cluster
 	})
 	if err != nil {
-		return nil, fmt.Errorf("folder %s: %w", f.dir, err)
+		return nil, fmt.Errorf("directory %s: %w", f.dir, err)
 	}
 	return whole, nil
 }
 
-// Retire moves a replaced store into a subfolder, which it returns, and leaves
-// room for a new one. Nothing is deleted. The folder must be opened again.
-func (f *Folder) Retire() (string, error) {
+// Retire moves a replaced store into a subdirectory, which it returns, and leaves
+// room for a new one. Nothing is deleted. The directory must be opened again.
+func (f *Dir) Retire() (string, error) {
 	aside := f.path(fmt.Sprintf("replaced-%016x", f.Store))
 	if err := os.MkdirAll(aside, 0o700); err != nil {
 		return "", err
@@ -160,7 +160,7 @@ func (f *Folder) Retire() (string, error) {
 	return aside, syncDir(f.dir)
 }
 
-func (f *Folder) load(name string) error {
+func (f *Dir) load(name string) error {
 	if !f.has(identityFile) && !f.has(identityFile+copySuffix) {
 		return f.create(name)
 	}
@@ -187,7 +187,7 @@ func (f *Folder) load(name string) error {
 	return nil
 }
 
-func (f *Folder) create(name string) error {
+func (f *Dir) create(name string) error {
 	if f.has(logDir) || f.has(dataDir) {
 		return fmt.Errorf("it has data but neither %s nor its copy; %s", identityFile, remedy)
 	}
@@ -203,7 +203,7 @@ func (f *Folder) create(name string) error {
 func RandomID() uint64 { return max(rand.Uint64(), 1) }
 
 // has reports whether a part is a file, or a directory with something in it.
-func (f *Folder) has(part string) bool {
+func (f *Dir) has(part string) bool {
 	info, err := os.Stat(f.path(part))
 	if err != nil || !info.IsDir() {
 		return err == nil
@@ -212,7 +212,7 @@ func (f *Folder) has(part string) bool {
 	return len(entries) > 0
 }
 
-func (f *Folder) saveIdentity() error {
+func (f *Dir) saveIdentity() error {
 	f.Checksum = f.sum()
 	text, err := json.MarshalIndent(f.Identity, "", "  ")
 	if err != nil {
@@ -222,7 +222,7 @@ func (f *Folder) saveIdentity() error {
 }
 
 // replace writes a file so that a crash leaves the old one or the new one.
-func (f *Folder) replace(name string, data []byte) error {
+func (f *Dir) replace(name string, data []byte) error {
 	temp, err := os.OpenFile(f.path(name+".tmp"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -237,7 +237,7 @@ func (f *Folder) replace(name string, data []byte) error {
 	return syncDir(f.dir)
 }
 
-func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
+func (f *Dir) path(name string) string { return filepath.Join(f.dir, name) }
 
 func syncDir(path string) error {
 	dir, err := os.Open(path)

@@ -17,7 +17,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// joined makes the folder of node "a" in cluster 7, and leaves it closed.
+// joined makes the directory of node "a" in cluster 7, and leaves it closed.
 func joined(t *testing.T) (string, Identity) {
 	dir := t.TempDir()
 	f, err := Open(dir, "a")
@@ -31,7 +31,7 @@ func joined(t *testing.T) (string, Identity) {
 	return dir, f.Identity
 }
 
-func TestAFolderKeepsItsIdentityAndView(t *testing.T) {
+func TestADirectoryKeepsItsIdentityAndView(t *testing.T) {
 	dir, identity := joined(t)
 	f, err := Open(dir, "a")
 	must(t, err)
@@ -43,7 +43,7 @@ func TestAFolderKeepsItsIdentityAndView(t *testing.T) {
 	}
 }
 
-func TestABlankFolderKeepsItsStore(t *testing.T) {
+func TestABlankDirectoryKeepsItsStore(t *testing.T) {
 	dir := t.TempDir()
 	first, err := Open(dir, "a")
 	must(t, err)

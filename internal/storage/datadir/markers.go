@@ -28,16 +28,16 @@ func Init(dir string) error {
 }
 
 // Initialized reports whether Init's permission is still there.
-func (f *Folder) Initialized() bool { return f.has(initFile) }
+func (f *Dir) Initialized() bool { return f.has(initFile) }
 
 // UseUpInit durably takes that permission away.
-func (f *Folder) UseUpInit() error { return f.remove(initFile) }
+func (f *Dir) UseUpInit() error { return f.remove(initFile) }
 
 // Halt durably notes why the store must not be served.
-func (f *Folder) Halt(why error) error { return f.replace(haltFile, []byte(why.Error())) }
+func (f *Dir) Halt(why error) error { return f.replace(haltFile, []byte(why.Error())) }
 
 // Halted returns the reason that Halt has noted, or nil.
-func (f *Folder) Halted() error {
+func (f *Dir) Halted() error {
 	why, err := os.ReadFile(f.path(haltFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -48,9 +48,9 @@ func (f *Folder) Halted() error {
 }
 
 // Resume undoes Halt.
-func (f *Folder) Resume() error { return f.remove(haltFile) }
+func (f *Dir) Resume() error { return f.remove(haltFile) }
 
-func (f *Folder) remove(name string) error {
+func (f *Dir) remove(name string) error {
 	err := os.Remove(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

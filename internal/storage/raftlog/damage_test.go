@@ -71,7 +71,7 @@ func TestMissingSegmentsAreReportedAtEveryStart(t *testing.T) {
 		s := mustOpen(t, cfg)
 		fill(t, s, 30)
 		for _, number := range numbers {
-			must(t, cfg.FS.Remove(s.folder.name(number, segmentSuffix)))
+			must(t, cfg.FS.Remove(s.directory.name(number, segmentSuffix)))
 		}
 		cfg.MustExist = true
 		for range 2 {
@@ -188,7 +188,7 @@ func FuzzRecovery(f *testing.F) {
 			states = append(states, state)
 		}
 		g := s.mu.segments[int(file)%len(s.mu.segments)]
-		name := s.folder.name(g.number, segmentSuffix)
+		name := s.directory.name(g.number, segmentSuffix)
 		b := readFile(t, cfg.FS, name)
 		from := int(offset) % len(b)
 		for i := from; i < min(from+int(length), len(b)); i++ {

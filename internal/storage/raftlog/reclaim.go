@@ -90,7 +90,7 @@ func (s *Store) DropThrough(segment uint64) error {
 		return err
 	}
 	if err := s.drop(dropped); err != nil {
-		return s.fail(fmt.Errorf("dropping old segments of the Raft log in %s: %w", s.folder.path, err))
+		return s.fail(fmt.Errorf("dropping old segments of the Raft log in %s: %w", s.directory.path, err))
 	}
 	return nil
 }
@@ -122,11 +122,11 @@ func (s *Store) drop(dropped []*segment) error {
 		err = errors.Join(err, g.file.Close())
 		numbers = append(numbers, g.number)
 	}
-	if err := errors.Join(err, s.folder.markFirst(numbers[len(numbers)-1]+1)); err != nil {
+	if err := errors.Join(err, s.directory.markFirst(numbers[len(numbers)-1]+1)); err != nil {
 		return err
 	}
 	// The first segment ever has no mark.
-	if err := s.folder.fs.Remove(s.folder.name(numbers[0], firstSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.directory.fs.Remove(s.directory.name(numbers[0], firstSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return s.recycle(numbers)
@@ -144,7 +144,7 @@ func (s *Store) recycle(numbers []uint32) error {
 	s.mu.spares = append(s.mu.spares, numbers[:kept]...)
 	s.mu.Unlock()
 	for _, number := range numbers[kept:] {
-		if err := s.folder.fs.Remove(s.folder.name(number, segmentSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.directory.fs.Remove(s.directory.name(number, segmentSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Store) recover(mustExist bool) error {
 		}
 		// Leaving a number out lets a later start see the loss too.
 		numbers = []uint32{first + 1}
-		g, err := s.folder.begin(unnamed, numbers[0], 0)
+		g, err := s.directory.begin(unnamed, numbers[0], 0)
 		if err != nil {
 			return err
 		}
@@ -50,21 +50,21 @@ func (s *Store) goOnIn(number uint32, previousEnd int) error {
 // tidy finishes any drop that a crash cut short. It returns the number that the
 // first segment should have, and those of the segments from there on.
 func (s *Store) tidy() (first uint32, numbers []uint32, err error) {
-	if err := s.folder.make(); err != nil {
+	if err := s.directory.make(); err != nil {
 		return 0, nil, err
 	}
 	// A process that was killed may have left names that are not durable.
-	if err := s.folder.sync(); err != nil {
+	if err := s.directory.sync(); err != nil {
 		return 0, nil, err
 	}
-	names, err := s.folder.fs.List(s.folder.path)
+	names, err := s.directory.fs.List(s.directory.path)
 	if err != nil {
 		return 0, nil, err
 	}
 	first = 1
 	for i, mark := range numbered(names, firstSuffix) {
 		if i > 0 {
-			err = errors.Join(err, s.folder.fs.Remove(s.folder.name(first, firstSuffix)))
+			err = errors.Join(err, s.directory.fs.Remove(s.directory.name(first, firstSuffix)))
 		}
 		first = mark
 	}
@@ -88,7 +88,7 @@ type recovery struct {
 // gap notes that records which were once durable are missing at this point. They may have been any log's.
 func (r *recovery) gap(format string, args ...any) {
 	s := r.store
-	s.damage = append(s.damage, fmt.Errorf("%w: %s: %s", ErrCorrupt, s.folder.path, fmt.Sprintf(format, args...)))
+	s.damage = append(s.damage, fmt.Errorf("%w: %s: %s", ErrCorrupt, s.directory.path, fmt.Sprintf(format, args...)))
 	s.mu.damagedThrough, r.endsInGap = r.number, true
 	for _, l := range r.logs {
 		l.passGap()
@@ -97,7 +97,7 @@ func (r *recovery) gap(format string, args ...any) {
 
 func (r *recovery) replaySegment(number uint32) error {
 	s := r.store
-	g, err := s.folder.open(number)
+	g, err := s.directory.open(number)
 	if err != nil {
 		return err
 	}

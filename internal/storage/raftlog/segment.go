@@ -51,13 +51,13 @@ func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) 
 	return frame, g.file.SyncData()
 }
 
-// A folder holds the log's files.
-type folder struct {
+// A directory holds the log's files.
+type directory struct {
 	fs   vfs.FS
 	path string
 }
 
-func (f folder) name(number uint32, suffix string) string {
+func (f directory) name(number uint32, suffix string) string {
 	return f.fs.PathJoin(f.path, fmt.Sprintf("%010d%s", number, suffix))
 }
 
@@ -74,9 +74,9 @@ func numbered(names []string, suffix string) []uint32 {
 	return numbers
 }
 
-// make creates the folder if need be, and makes its name durable.
-func (f folder) make() error {
-	parent := folder{f.fs, f.fs.PathDir(f.path)}
+// make creates the directory if need be, and makes its name durable.
+func (f directory) make() error {
+	parent := directory{f.fs, f.fs.PathDir(f.path)}
 	if _, err := f.fs.Stat(parent.path); err != nil && parent.path != f.path {
 		if err := parent.make(); err != nil {
 			return err
@@ -88,7 +88,7 @@ func (f folder) make() error {
 	return parent.sync()
 }
 
-func (f folder) sync() error {
+func (f directory) sync() error {
 	dir, err := f.fs.OpenDir(f.path)
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (f folder) sync() error {
 }
 
 // open opens or creates a segment's file. It does not read the header.
-func (f folder) open(number uint32) (*segment, error) {
+func (f directory) open(number uint32) (*segment, error) {
 	file, err := f.fs.OpenReadWrite(f.name(number, segmentSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (f folder) open(number uint32) (*segment, error) {
 
 // begin turns a spare file into a segment. The header is durable before the
 // file gets its name, so a segment with a bad header is always a damaged one.
-func (f folder) begin(spare, number uint32, previousEnd int) (*segment, error) {
+func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error) {
 	g, err := f.open(spare)
 	if err != nil {
 		return nil, err
@@ -136,7 +136,7 @@ func (f folder) begin(spare, number uint32, previousEnd int) (*segment, error) {
 // markFirst drops all earlier segments in one durable step. Were they dropped
 // by deleting them, a crash could bring some back, and one that went missing
 // would not be noticed.
-func (f folder) markFirst(number uint32) error {
+func (f directory) markFirst(number uint32) error {
 	file, err := f.fs.Create(f.name(number, firstSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ type Config struct {
 	SegmentBytes int64
 	// RetainBytes is the size at which Excess asks for the older half to go.
 	RetainBytes int64
-	// MustExist makes a folder without a log count as damage, and not as a new log.
+	// MustExist makes a directory without a log count as damage, and not as a new log.
 	MustExist bool
 	// Shorten, unless nil, says when the disk is so short of space that only a few segments should be kept.
 	Shorten func() bool
@@ -48,7 +48,7 @@ type Stats struct {
 
 // Store is the write-ahead log. It is safe for concurrent use.
 type Store struct {
-	folder       folder
+	directory    directory
 	segmentBytes int
 	retainBytes  int64
 	shorten      func() bool
@@ -89,11 +89,11 @@ type frame struct {
 	done        []func()
 }
 
-// Open recovers the log in a folder, or creates it. All that it recovers is
+// Open recovers the log in a directory, or creates it. All that it recovers is
 // durable when it returns. Damage does not make it fail: see Damage.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		folder:      folder{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
+		directory:   directory{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
 		retainBytes: cmp.Or(cfg.RetainBytes, defaultRetainBytes),
 		wake:        futex.New(),
 		shorten:     cfg.Shorten,
@@ -201,7 +201,7 @@ func (s *Store) Sync() (worked bool, err error) {
 	worked = len(f.bytes) > 0 || len(f.done) > 0
 	if len(f.bytes) > 0 {
 		if err := s.write(&f); err != nil {
-			return false, s.fail(fmt.Errorf("writing the Raft log in %s: %w", s.folder.path, err))
+			return false, s.fail(fmt.Errorf("writing the Raft log in %s: %w", s.directory.path, err))
 		}
 	}
 	for _, done := range f.done {
@@ -249,7 +249,7 @@ func (s *Store) roll(number uint32, previousEnd int) error {
 		spare, s.mu.spares = s.mu.spares[n-1], s.mu.spares[:n-1]
 	}
 	s.mu.Unlock()
-	g, err := s.folder.begin(spare, number, previousEnd)
+	g, err := s.directory.begin(spare, number, previousEnd)
 	if err != nil {
 		return err
 	}
@@ -284,7 +284,7 @@ func (s *Store) read(e slot) (record, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.mu.damagedThrough = max(s.mu.damagedThrough, g.number)
-		return record{}, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, s.folder.name(g.number, segmentSuffix), e.at.offset(), err)
+		return record{}, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, s.directory.name(g.number, segmentSuffix), e.at.offset(), err)
 	}
 	r, _ := decodeRecord(b)
 	return r, nil

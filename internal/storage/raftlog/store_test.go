@@ -68,7 +68,7 @@ func fill(t testing.TB, s *Store, entries int) *Log {
 
 func flipByte(t *testing.T, s *Store, p position) {
 	g := s.mu.segments[p.segment()-1]
-	_, err := g.file.WriteAt([]byte{^readFile(t, s.folder.fs, s.folder.name(g.number, segmentSuffix))[p.offset()]}, int64(p.offset()))
+	_, err := g.file.WriteAt([]byte{^readFile(t, s.directory.fs, s.directory.name(g.number, segmentSuffix))[p.offset()]}, int64(p.offset()))
 	must(t, err)
 }
 

@@ -119,8 +119,8 @@ func TestUrgentEventsDoNotWaitForTheEndOfATurn(t *testing.T) {
 		var served atomic.Int32
 		done := make(chan struct{})
 		long.Post(func() {
-			long.Hurry(func() { served.Add(1) })
-			other.Hurry(func() { served.Add(1) })
+			long.PostUrgent(func() { served.Add(1) })
+			other.PostUrgent(func() { served.Add(1) })
 			for served.Load() < 2 && t.Context().Err() == nil {
 				long.Yield()
 			}
@@ -171,7 +171,7 @@ func TestALaneStandsInForALoopWhoseThreadDoesNotRun(t *testing.T) {
 	busy, idle := loop.NewLane(1, nil, flusher(func() {})), loop.NewLane(2, nil, flusher(func() {}))
 	loop.sockets = k
 	served := false
-	idle.Hurry(func() { served = true })
+	idle.PostUrgent(func() { served = true })
 	busy.Post(func() {
 		for start := time.Now(); !served && time.Since(start) < 20*time.Second; {
 			busy.Yield()

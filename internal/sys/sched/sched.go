@@ -29,7 +29,7 @@ type Clock interface {
 	Wall() time.Time
 }
 
-// Lane is one event loop. Only Post, Hurry, Backlog and Delay may be called from outside it.
+// Lane is one event loop. Only Post, PostUrgent, Backlog and Delay may be called from outside it.
 type Lane struct {
 	Clock
 	rand    *rand.Rand
@@ -86,8 +86,8 @@ func (l *Lane) Post(f func()) {
 	}
 }
 
-// Hurry is Post for what may overtake other events, and run in the middle of a turn.
-func (l *Lane) Hurry(f func()) {
+// PostUrgent is Post for what may overtake other events, and run in the middle of a turn.
+func (l *Lane) PostUrgent(f func()) {
 	if l.urgent.add(f, l.Clock) {
 		l.loop.rouse()
 	}

@@ -46,7 +46,7 @@ func built(t testing.TB, build func() (string, error)) string {
 func Build() (string, error) { return build() }
 
 // Start starts a cluster that ends with the test: three nodes in a temporary
-// folder, unless cfg says otherwise. A node that panics or has a data race
+// directory, unless cfg says otherwise. A node that panics or has a data race
 // fails the test, and a test that fails shows the end of each node's log.
 func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	t.Helper()

@@ -89,7 +89,7 @@ func (a *agent) Serve(r *shard.Request) {
 		a.learn(op.News)
 	default:
 		a.poked = true
-		a.beat()
+		a.heartbeat()
 	}
 }
 
@@ -117,11 +117,11 @@ func (a *agent) tell(node uint32, request *wire.CatalogRequest) {
 }
 
 func (a *agent) Tick() {
-	a.beat()
+	a.heartbeat()
 	a.save()
 }
 
-func (a *agent) beat() {
+func (a *agent) heartbeat() {
 	now := a.env.Now()
 	if a.beating || now < a.earliest {
 		return
@@ -132,30 +132,30 @@ func (a *agent) beat() {
 	}
 	a.sequence++
 	view := a.env.View()
-	beat := &wire.Heartbeat{
+	heartbeat := &wire.Heartbeat{
 		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
 		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
 		MemoryBytes: uint64(a.MemoryBytes), Lanes: uint32(a.Lanes),
 	}
 	if a.inStep {
-		beat.Reports, beat.Ended = changes(a.told, reports)
+		heartbeat.Reports, heartbeat.Ended = changes(a.told, reports)
 	}
 	if !topology.SameSettings(view.Node(a.Node.Id), a.Node) {
-		beat.Moved = a.Node
+		heartbeat.Moved = a.Node
 	}
 	if a.Damage != nil {
-		beat.Damage = a.Damage()
+		heartbeat.Damage = a.Damage()
 	}
 	if a.Disk != nil {
-		beat.Disk = a.Disk()
+		heartbeat.Disk = a.Disk()
 	}
 	if a.Traffic != nil {
-		beat.Traffic = a.Traffic()
+		heartbeat.Traffic = a.Traffic()
 	}
 	// The jitter parts nodes that were started, or poked, together.
 	a.due = now + beatInterval - time.Duration(a.env.Rand().Int64N(int64(beatInterval/5)))
 	a.told, a.beating, a.poked = slices.Clone(reports), true, false
-	request := &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: beat}}
+	request := &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: heartbeat}}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}}, beatTimeout, a.hear)
 }
 

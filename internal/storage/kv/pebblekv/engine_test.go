@@ -93,8 +93,8 @@ func TestFullDiskIsFatal(t *testing.T) {
 func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
 	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
 	must(t, err)
-	for sublevels, stints := range []time.Duration{3, 3, 3, 3, 3, 2, 1, 0, 0} {
-		if rest := e.restBetweenStints(); rest != stints*stint {
+	for sublevels, slices := range []time.Duration{3, 3, 3, 3, 3, 2, 1, 0, 0} {
+		if rest := e.restBetweenSlices(); rest != slices*timeSlice {
 			t.Errorf("with %d sublevels the rest is %v", sublevels, rest)
 		}
 		fill(e)

@@ -9,20 +9,20 @@ import (
 
 // A flush or a compaction would keep a CPU for seconds, and the kernel lets a thread
 // that wakes there wait for milliseconds. As the data grows, that is ever more of the
-// time. So whoever writes a table works in short stints, and rests less the further the engine is behind.
+// time. So whoever writes a table works in short time slices, and rests less the further the engine is behind.
 // journal/churn.md has the measurements.
 
 const (
-	stint   = 100 * time.Microsecond
-	maxRest = 3 * stint
+	timeSlice = 100 * time.Microsecond
+	maxRest   = 3 * timeSlice
 	// Pebble begins to compact at half of its threshold.
 	usualSublevels = l0CompactionThreshold / 2
 	// One memtable takes writes while another is flushed.
 	usualMemtables = 2
 )
 
-// restBetweenStints takes Pebble's main lock.
-func (e *Engine) restBetweenStints() time.Duration {
+// restBetweenSlices takes Pebble's main lock.
+func (e *Engine) restBetweenSlices() time.Duration {
 	if !e.serving.Load() {
 		return 0
 	}
@@ -31,7 +31,7 @@ func (e *Engine) restBetweenStints() time.Duration {
 		return 0
 	}
 	behind := max(m.Levels[0].Sublevels-usualSublevels, 0)
-	return max(maxRest-time.Duration(behind)*stint, 0)
+	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
 
 // pacedFS paces the writers of an engine's tables.
@@ -45,7 +45,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return &pacedFile{File: file, rest: fs.engine.restBetweenStints(), restedAt: time.Now()}, nil
+	return &pacedFile{File: file, rest: fs.engine.restBetweenSlices(), restedAt: time.Now()}, nil
 }
 
 // Unwrap lets Pebble see which file system it is on.
@@ -59,7 +59,7 @@ type pacedFile struct {
 
 // Write gets a block or two at a time, and none of Pebble's locks is held.
 func (f *pacedFile) Write(p []byte) (int, error) {
-	if f.rest > 0 && time.Since(f.restedAt) >= stint {
+	if f.rest > 0 && time.Since(f.restedAt) >= timeSlice {
 		sleep(f.rest)
 		f.restedAt = time.Now()
 	}

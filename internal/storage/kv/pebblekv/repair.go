@@ -28,7 +28,7 @@ const (
 	newSuffix   = ".new"
 )
 
-// Open opens the engine in a folder, or creates it. It repairs what damage it finds, or has been left a note of.
+// Open opens the engine in a directory, or creates it. It repairs what damage it finds, or has been left a note of.
 func Open(cfg Config) (*Engine, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
 	cfg.DamagedDir = cmp.Or(cfg.DamagedDir, cfg.Dir+".damaged")

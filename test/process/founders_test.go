@@ -26,7 +26,7 @@ func restart(t *testing.T, cluster *local.Cluster, nodes ...int) {
 	}
 }
 
-func TestTheFirstFounderNeverFoundsTwice(t *testing.T) {
+func TestTheFirstFounderNeverBootstrapsTwice(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{})
 	c, first := connect(t, cluster), cluster.Nodes()[0]
@@ -51,9 +51,9 @@ func TestTheFirstFounderNeverFoundsTwice(t *testing.T) {
 	check(t, c, "records", 20)
 }
 
-// The first founder has founded, and all crash before the others hear of it.
-// One comes back on its blank folder, and one has lost even that.
-func TestFoundingSurvivesACrashInTheMiddle(t *testing.T) {
+// The first founder has bootstrapped, and all crash before the others hear of it.
+// One comes back on its blank directory, and one has lost even that.
+func TestBootstrapSurvivesACrashInTheMiddle(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{})
 	nodes := cluster.Nodes()
@@ -66,7 +66,7 @@ func TestFoundingSurvivesACrashInTheMiddle(t *testing.T) {
 		deaf = append(deaf, run(t, with(n, "--peer-proxy", "127.0.0.1:1")...))
 	}
 	restart(t, cluster, 0)
-	eventually(t, "the founding", func() bool { return answers(nodes[0], "/metrics") == http.StatusOK })
+	eventually(t, "the bootstrap", func() bool { return answers(nodes[0], "/metrics") == http.StatusOK })
 	founded, err := os.ReadFile(filepath.Join(nodes[0].Dir, "identity.json"))
 	must(t, err)
 	cluster.Kill(0)

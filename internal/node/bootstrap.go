@@ -57,7 +57,7 @@ func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 }
 
 func (n *node) tryFinding(ctx context.Context, listened time.Duration) (*wire.CatalogReply, error) {
-	n.amendIdentity(func(self *wire.Identity) { self.Initialized = n.folder.Initialized() })
+	n.amendIdentity(func(self *wire.Identity) { self.Initialized = n.dataDir.Initialized() })
 	peers := n.identifyPeers(ctx, identifyTimeout, func(a bootstrap.Answer) bool { return a.GetCluster() != 0 })
 	select {
 	case n.caller = <-n.transport.Conflicts():
@@ -89,9 +89,9 @@ func (n *node) join(ctx context.Context, member string) (place *wire.CatalogRepl
 // checkPlace refuses to serve a store that is known to be in the way of an older cluster.
 func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
 	if n.JoinOnly {
-		return n.folder.Resume()
+		return n.dataDir.Resume()
 	}
-	if err := n.folder.Halted(); err != nil {
+	if err := n.dataDir.Halted(); err != nil {
 		return err
 	}
 	peers := n.identifyPeers(ctx, firstLook, func(bootstrap.Answer) bool { return false })
@@ -157,7 +157,7 @@ func (n *node) halt(cluster uint64, other *wire.Identity) error {
 		"Start the node with --join-only to serve it all the same, for instance to export its tables. "+
 		"To rejoin the older cluster, keep this directory and give the node a new one",
 		n.Dir, api.ClusterName(cluster), api.ClusterName(other.Cluster), other.Node.GetName())
-	return errors.Join(why, n.folder.Halt(why))
+	return errors.Join(why, n.dataDir.Halt(why))
 }
 
 // identifyPeers asks all founders at once, and stops waiting for the others when one answer is enough.

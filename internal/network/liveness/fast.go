@@ -1,0 +1,35 @@
+package liveness
+
+import "time"
+
+// A frozen leader stops its shards until it is missed, and that takes a few heartbeats.
+// A busy node's heartbeats cost next to nothing, since they ride in frames that go
+// anyway. So it sends fast heartbeats, says so, and is missed sooner. To keep elections
+// away from a node that is merely starved, one that is behind with its work sends
+// them as usual, and the timeout grows with the longest gap that was lately seen.
+
+const (
+	// FastInterval is the time between a busy node's heartbeats.
+	FastInterval = 25 * time.Millisecond
+	// A gap is forgotten at this pace: one of 350 ms in about 35 s.
+	forgetOneIn = 100
+)
+
+// SetFast says whether Tick will be called in each FastInterval from now on.
+func (m *Monitor) SetFast(fast bool) { m.fast = fast }
+
+func (m *Monitor) noteGap(gap, now time.Duration) {
+	m.longestGap, m.longestGapAt = max(m.recentGap(now), min(gap, m.silence)), now
+}
+
+func (m *Monitor) recentGap(now time.Duration) time.Duration {
+	return m.longestGap - (now-m.longestGapAt)/forgetOneIn
+}
+
+// silenceTimeout returns how long a peer may be unheard.
+func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
+	if !p.fast {
+		return m.silence
+	}
+	return min(max(m.silence*2/5, 3*m.recentGap(now)), m.silence)
+}

@@ -1,0 +1,193 @@
+package host
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// nodeLog holds no entries, only a wire.NodeMeta.
+const nodeLog = 0
+
+// control is the node's own lane. It runs the agent and the liveness monitor,
+// tells the workers what those learn, serves as a batching proxy, and keeps the log within its size.
+type control struct {
+	*endpoint
+	agent   shard.Agent
+	monitor *liveness.Monitor
+	proxy   router.Proxy
+	logs    *raftlog.Writer
+	log     *raftlog.Log
+	meta    *wire.NodeMeta
+	// firstRun says that the store is known never to have had a log before.
+	firstRun   bool
+	work       uint64 // commands and confirmations, up to the last tick
+	compacting bool
+}
+
+func newControl(h *Host) *control {
+	c := &control{logs: h.cfg.Logs.NewWriter()}
+	c.endpoint = newEndpoint(h, c)
+	return c
+}
+
+func (c *control) FlushUrgent() { c.flush() }
+func (c *control) Flush()       { c.flush() }
+
+// openLog begins a new incarnation, in which every replica must recover, unless the marker vouches for the log.
+// The log names this run before the marker does, so no copy from before this moment is ever vouched for again.
+func (c *control) openLog() {
+	cfg := &c.host.cfg
+	logs := cfg.Logs.Logs()
+	if len(logs) > 0 && logs[0].ID() == nodeLog {
+		c.log = logs[0]
+		c.logs.Adopt(c.log)
+	} else {
+		c.log = c.logs.Create(nodeLog)
+	}
+	found := &wire.NodeMeta{}
+	wire.MustDecode(found, c.log.Meta())
+	c.meta = &wire.NodeMeta{Run: cfg.Run, Incarnation: cfg.Run}
+	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && len(cfg.Logs.Damage()) == 0 {
+		c.meta.Incarnation = found.Incarnation
+	} else if len(logs) == 0 {
+		c.firstRun = cfg.Marker.Vouches(cfg.View.Node(cfg.Node).GetStore(), 0)
+	} else {
+		cfg.Log.Info("nothing shows that this disk is current, so its replicas ask the others before they take part")
+	}
+
+	c.storeMeta(func() {})
+	if _, err := cfg.Logs.Sync(); err != nil {
+		cfg.Fatal(err)
+	}
+	cfg.Marker.Begin(cfg.Run, cfg.Logs.Durable())
+	cfg.Logs.OnSync(cfg.Marker.Advance)
+}
+
+func (c *control) storeMeta(done func()) {
+	c.log.SetMeta(wire.Encode(c.meta))
+	c.sync(done)
+}
+
+func (c *control) start() {
+	cfg := &c.host.cfg
+	c.monitor = liveness.New(events{c}, cfg.Run, cfg.Silence, c.Now())
+	c.SetView(cfg.View)
+	c.ViewSaved(cfg.View)
+	c.agent = cfg.Agent(c)
+	c.serve = func(_ uint32, req *shard.Request) { c.agent.Serve(req) }
+	c.other = func(from uint32, e *wire.Envelope) {
+		if heartbeat := e.GetHeartbeat(); heartbeat != nil {
+			c.monitor.Heard(from, heartbeat, c.Now())
+		}
+	}
+	c.lane.Every(shard.TickInterval, func() {
+		c.tickMonitor()
+		c.router.Tick()
+		c.proxy.PassOn(c)
+		c.agent.Tick()
+		c.compact()
+	})
+}
+
+// tickMonitor tells the monitor how much work the node has, and whether it keeps up with it.
+func (c *control) tickMonitor() {
+	const busyWork, keepingUp = 25, 2 * time.Millisecond
+	stats := c.host.Stats()
+	work := stats.Commands + stats.Rounds
+	fast := work-c.work >= busyWork && stats.LaneDelay < keepingUp
+	c.work = work
+	if stats.LaneDelay >= c.host.workers[0].admission.shedAfter {
+		c.monitor.NoteBacklog(c.Now())
+	}
+	c.monitor.SetFast(fast)
+	c.monitor.SetDisk(c.host.cfg.Disk().GetState())
+	c.monitor.Tick(c.Now())
+	if fast {
+		c.After(liveness.FastInterval, func() { c.monitor.Tick(c.Now()) })
+	}
+}
+
+func (c *control) sync(done func()) { c.logs.Submit(func() { c.lane.Post(done) }) }
+
+// The control lane is the agent's shard.AgentEnv.
+
+func (c *control) Now() time.Duration              { return c.lane.Now() }
+func (c *control) Wall() time.Time                 { return c.lane.Wall() }
+func (c *control) Rand() *rand.Rand                { return c.lane.Rand() }
+func (c *control) Log() *slog.Logger               { return c.host.cfg.Log }
+func (c *control) After(d time.Duration, f func()) { c.lane.After(d, f) }
+func (c *control) Offload(work, done func())       { c.lane.Offload(work, done) }
+func (c *control) Reports() ([]*wire.Report, int)  { return c.host.Reports() }
+
+func (c *control) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	c.router.Call(0, to, req, timeout, done)
+}
+
+func (c *control) Tell(to shard.Address, req *wire.Request) {
+	c.Send(to.Node, &wire.Envelope{ToShard: to.Shard, Body: &wire.Envelope_Request{Request: req}})
+}
+
+func (c *control) SetView(view *topology.View) {
+	self := c.host.cfg.Node
+	var partners []uint32
+	for _, s := range view.Shards() {
+		if slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == self }) {
+			for _, m := range s.Members {
+				if m.Node != self {
+					partners = append(partners, m.Node)
+				}
+			}
+		}
+	}
+	// The catalog's replicas keep dialling whoever could bootstrap, even if it holds
+	// nothing. That is how it finds the cluster after losing its disk.
+	if slices.ContainsFunc(view.Shard(api.CatalogShard).GetMembers(), func(m *api.Member) bool { return m.Node == self }) {
+		for _, n := range view.Nodes() {
+			if n.Founders > 0 && n.Id != self {
+				partners = append(partners, n.Id)
+			}
+		}
+	}
+	slices.Sort(partners)
+	c.monitor.Watch(slices.Compact(partners), c.Now())
+
+	c.view = view
+	for _, w := range c.host.workers {
+		w.lane.Post(func() { w.setView(view) })
+	}
+	c.host.view.Store(view)
+}
+
+func (c *control) ViewSaved(view *topology.View) {
+	for _, w := range c.host.workers {
+		w.lane.Post(func() { w.viewSaved(view) })
+	}
+}
+
+// events carries out what the liveness monitor decides.
+type events struct{ *control }
+
+func (e events) Send(node uint32, heartbeat *wire.PeerHeartbeat) {
+	e.control.Send(node, &wire.Envelope{Body: &wire.Envelope_Heartbeat{Heartbeat: heartbeat}})
+}
+
+func (e events) Changed(node uint32, peer liveness.Peer) {
+	if e.setPeer(node, peer) {
+		e.Log().Info("a peer is down", "node", node)
+	}
+	for _, w := range e.host.workers {
+		w.lane.Post(func() { w.peerChanged(node, peer) })
+	}
+}
+
+func (e events) Sync(done func()) { e.storeMeta(done) }

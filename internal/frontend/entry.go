@@ -183,7 +183,7 @@ func reserveBody(r *http.Request, memory *quota.Reservation) error {
 		switch {
 		case !memory.Grow(httpCopies * int(n)):
 			return noMemory()
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return api.Errorf(api.Error_INVALID, "the body could not be read to its end")

@@ -196,7 +196,7 @@ func (g *session) submit(native *api.NativeRequest, size, fields int) {
 		g.charge(pingCost + time.Duration(size)*byteCost)
 	default:
 		g.inFlight.Add(1)
-		g.put(&api.NativeReply{Id: native.Id}, 0)
+		_ = g.put(&api.NativeReply{Id: native.Id}, 0)
 		g.charge(pingCost + time.Duration(size)*byteCost)
 	}
 }
@@ -248,7 +248,7 @@ func (r *request) respond(reply *wire.Reply) {
 // turnAway refuses a request that no shard has seen.
 func (g *session) turnAway(id uint64, size int, err *api.Error) {
 	g.inFlight.Add(1)
-	g.put(&api.NativeReply{Id: id, Error: err}, 0)
+	_ = g.put(&api.NativeReply{Id: id, Error: err}, 0)
 	g.charge(refusalOf(size))
 }
 

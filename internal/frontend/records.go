@@ -46,8 +46,13 @@ func forward[Request interface {
 		s.throttle.delay(ctx, refusalOf(req.SizeVT()))
 		return none, err
 	}
-	reply, err := call(b.Client, ctx, req)
 	o := outcome{size: req.SizeVT(), write: right == api.Grant_WRITE}
+	if o.largeLookup() {
+		// This cost is known beforehand, so a caller cannot get the work done and hang up on the wait.
+		s.throttle.delay(ctx, refusalOf(o.size))
+		o.size = 0
+	}
+	reply, err := call(b.Client, ctx, req)
 	o.err, _ = errors.AsType[*api.Error](err)
 	if query, ok := any(req).(*api.QueryRequest); ok {
 		o.full, o.page = query.Full, any(reply).(*api.QueryReply)

@@ -28,8 +28,8 @@ const (
 	smallReplyBytes = 1 << 10
 	// A session with more unsent than this is cut off once its account has used up its overdraft.
 	backlogBytes = 64 << 10
-	// A slow session has slowRequests read, and then waits for slowPause. That is a little more than refusals are allowed.
-	slowRequests, slowPause = 8, time.Millisecond
+	// A slow session has slowRequests read, and then waits for slowPause. That is more than refusals are allowed.
+	slowRequests, slowPause = 2, time.Millisecond
 )
 
 var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()

@@ -15,9 +15,9 @@ import (
 // very large pages. Each has a cost in time, of which an account may run up a second in every
 // second. Beyond that, whoever sent it is made to wait. An ordinary request costs nothing.
 const (
-	refusalCost = 200 * time.Microsecond
+	refusalCost = time.Millisecond
 	pingCost    = 5 * time.Microsecond
-	byteCost    = 100 * time.Nanosecond
+	byteCost    = 400 * time.Nanosecond
 	// pageByteCost is charged only while more than one key uses the node. Alone, a key may have all of it.
 	pageByteCost = 20 * time.Nanosecond
 	// largeBytes is more than a lookup needs, or an ordinary page has.
@@ -52,13 +52,15 @@ type outcome struct {
 	err  *api.Error
 }
 
+func (o outcome) largeLookup() bool { return !o.write && o.size > largeBytes }
+
 // costOf is told of every request that has been to its shard.
 func (t *throttle) costOf(account quota.Account, o outcome) time.Duration {
 	if account.IsKey() && t.lastKey.Load() != uint64(account) && t.lastKey.Swap(uint64(account)) != 0 {
 		t.shared.Store(sharedTicks)
 	}
 	switch code := o.err.GetCode(); {
-	case code == api.Error_INVALID, !o.write && o.size > largeBytes:
+	case code == api.Error_INVALID, o.largeLookup():
 		return refusalOf(o.size)
 	case t.shared.Load() <= 0:
 		return 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -21,7 +22,7 @@ const sectorBytes = 512
 
 func (w *world) damageDisk() {
 	w.stats.Damaged++
-	oneOf(w.schedule, w.damageLog, w.damageLog, w.damageRunningLog, w.damageTwoLogs, w.damageEngine, w.damageEngine, w.mixAges, w.mixAges)()
+	oneOf(w.schedule, w.damageLog, w.damageLog, w.damageRunningLog, w.damageTwoLogs, w.damageEngine, w.damageEngine, w.mixAges, w.mixAges, w.mixAgesAcrossFailover)()
 }
 
 // strikeLater stops the suspect after a while, and has its disk harmed. Often it sets oldDisk's trap first.
@@ -190,6 +191,46 @@ func (w *world) mixAges() {
 			d.view = old.view
 		}
 	})
+}
+
+// mixAgesAcrossFailover pairs a deposed leader's log, with entries that were never committed, with its data from soon after.
+func (w *world) mixAgesAcrossFailover() {
+	m, p := w.suspect, w.suspect.process
+	if p == nil {
+		return
+	}
+	must(p.logs.Sync())
+	away, age := between(w.schedule, time.Second/2, time.Second), between(w.schedule, 2*time.Second, 4*time.Second)
+	m.keepDown(away, false)
+	old := m.copyDisk()
+	p.addUnsent(old)
+	w.during(age, func() {
+		m.disk.engine.Flush()
+		m.keepDown(w.upTo(time.Second), false)
+		w.note("%s gets back its older log", m)
+		m.disk.files, m.disk.used = old.files, map[uint64]bool{}
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+age)
+}
+
+// addUnsent gives the logs that a process led the long end that a burst of large writes leaves. Our clients' are too small for that.
+func (p *process) addUnsent(d *disk) {
+	logs := p.openLogs(d)
+	writer := logs.NewWriter()
+	for _, l := range logs.Logs()[1:] { // The first is the node's own.
+		var meta wire.ReplicaMeta
+		wire.MustDecode(&meta, l.Meta())
+		last, term := l.End()
+		current, _, _ := l.HardState()
+		if t := p.truths[meta.Shard]; t != nil && t.leaders[term] == p && term == current && last == l.LastIndex() {
+			writer.Adopt(l)
+			for i := range uint64(100) {
+				l.Append([]*raftpb.Entry{{Index: new(last + 1 + i), Term: &term}})
+			}
+		}
+	}
+	writer.Submit(nil)
+	must(logs.Sync())
 }
 
 func (m *machine) flipLogBit(d *disk) {

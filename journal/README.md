@@ -16,6 +16,7 @@ machines, and each file says how far to trust its own.
 **The store**
 - [engine](engine.md): etcd's Raft under our own host, and Pebble.
 - [raft-log](raft-log.md): one log of our own for all of a node's replicas.
+- [damage](damage.md): summaries in the log, entries lent between replicas, and salvaging an engine.
 - [storage-layout](storage-layout.md): a key space for each replica, and no second write-ahead log.
 - [larger-than-memory](larger-than-memory.md): reads off the lane, keeping to `--memory`, and rebuilding a large replica.
 - [full-disks](full-disks.md): refuse writes while there is still room to delete, and give a drop's space back.

@@ -42,6 +42,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | Queries with forged tokens held all of a shard's places, or all that a node could pass on for HTTP, for a minute after their callers had gone. | A test had one such query wait beside a real one. None had thousands, or hung up. | A confirmed leader refutes the token, a hang-up cancels, and places and memory are shared by account. | `TestATokenFromTheFutureIsRefusedAtOnce`, `TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp`, `TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard` |
 | A `full` page fetched 128 records of 400 KB to return six, and 100 such queries took a 512 MB node to 4 GB. | The test of large pages had 11 rows, and counted only what the index scanned. | A page reserves memory for its checks, and sources send no more than that. | `TestAFullPageFetchesLittleMoreThanItReturns`, `TestLargePagesAreFetchedOneAtATimeAndHoldUpNoSmallOne` |
 | The admin of one table stopped a node with 1,024 shards and an index of as many. | The limit of 4,096 had never been tried, and costs grow as the product. | The catalog refuses what the nodes cannot carry. | `TestASchemaThatTheNodesCannotCarryIsRefused`, `TestTheUsualLayoutsFitSmallNodes` |
+| One flipped bit in Pebble's MANIFEST, or an older `data/`, left half a snapshot that passed for whole. As leader it denied 432 of 600 records. | No test's snapshot had a second table, the simulation's filler was atomic, and we took "the engine goes back to a prefix of its commits" to cover filling too. | The applied position is stored last, and the MANIFEST twice ([damage](damage.md)). | `TestHalfASnapshotDoesNotPassForWhole`; planted `half-snapshot-passes` |
+| A flipped bit in a long-applied entry stopped its node. With two such nodes, following the advice to empty them killed the cluster. | Our test damaged one node, and expected exactly that stop and that advice. | The log recovers around gaps, and replicas lend each other entries. No message says to delete. | `TestTwoDamagedNodesMendEachOther`, `FuzzRecovery`; planted `lost-state-not-noted`, `nothing-lent` |
+| A log from before a failover, with data from after it, never caught up. | Only indexes were compared, and the simulation set whole disks back. | Terms are compared too. | `TestAStateOfAnotherTermResetsTheLog`; planted `state-term-not-compared` |
+| With one bit changed in `identity.json`, a node neither stopped nor rejoined. | The test's damage made the JSON invalid. | A checksum, and a second copy. | `TestAnyFlippedBitOrLostFileIsRepairedFromTheOtherCopy` |
 
 ## Found by the simulation
 

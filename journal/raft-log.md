@@ -25,7 +25,7 @@ A log of our own also lets Pebble run without one, so a record is synced once an
 **Decisions that follow from reusing files.**
 
 - One sync is one frame, and the next is written only after it. So a bad frame with a successor is damage, and a bad last frame
-  is a torn write. With a frame for each lane's batch, one sync could tear in the middle and look like damage.
+  is a torn write. With a frame for each lane's batch, one sync could tear in the middle and look like damage. What follows from damage is in [damage](damage.md).
 - Each use of a file has a random salt. Its number would do against stale frames, but a client could store a forged frame in a record.
 - A marker file drops segments in one step. Without it a missing first segment looks like a dropped one.
 - Recovery writes the last frame again before it syncs, since Linux marks pages clean after a failed sync.

@@ -131,6 +131,23 @@ func TestTwoNodesThatLoseTheirDataAreRebuiltFromTheThird(t *testing.T) {
 	l.recovers(c)
 }
 
+// Each of the two looks torn, but its machine remembers that more was synced. The third never had the writes.
+func TestTwoLogsThatLoseTheirEndsDoNotVouchForEachOther(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	l.Kill(c)
+	before := len(l.acknowledged())
+	l.write(100)
+	email := []byte(l.account(l.acknowledged()[before+50]).Email)
+	l.kill(a, b)
+	for _, node := range []int{a, b} {
+		l.damage(node, "log/*.log", func(content []byte) []byte { return content[:bytes.Index(content, email)] })
+	}
+	l.restart(a, b, c)
+	l.awaitStatus(waitingFor("n1"))
+	l.probe(longEnough)
+}
+
 // With both copies of its MANIFEST cut, the engine goes back to between two tables of a snapshot.
 func TestHalfASnapshotDoesNotPassForWhole(t *testing.T) {
 	l := newLab(t, 3, largeNote, "--snapshot-table-size", "8KiB")

@@ -85,6 +85,9 @@ func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
 // checkDeleted finds a replica that a start would make again, empty. It would then
 // answer a recovering replica as if it had never held anything, which seldom shows otherwise.
 func (p *process) checkDeleted(d *disk) {
+	if len(p.logs.Damage()) > 0 {
+		return
+	}
 	for _, s := range d.view.Shards {
 		for _, m := range s.Members {
 			if d.used[m.Replica] && !slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return l.ID() == m.Replica }) {

@@ -57,6 +57,10 @@ func (c *control) openLog() {
 	found := &wire.NodeMeta{}
 	wire.MustDecode(found, c.log.Meta())
 	c.meta = &wire.NodeMeta{Run: cfg.Run, Incarnation: cfg.Run}
+	// A node that is alone has nobody to ask, and an older log there is a backup that was restored on purpose.
+	if cfg.Marker.Refutes(found.Run, cfg.Logs.Durable()) && len(cfg.View.Nodes()) > 1 {
+		cfg.Logs.NoteLostEnd()
+	}
 	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && len(cfg.Logs.Damage()) == 0 {
 		c.meta.Incarnation = found.Incarnation
 	} else if len(logs) == 0 {

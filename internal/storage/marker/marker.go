@@ -33,6 +33,11 @@ func (m *Marker) Vouches(run, position uint64) bool {
 	return run != 0 && m.run.Load() == run && position >= m.position.Load()
 }
 
+// Refutes reports whether a log of the last run ends before a point that was durable. No torn write does that.
+func (m *Marker) Refutes(run, position uint64) bool {
+	return run != 0 && m.run.Load() == run && position < m.position.Load()
+}
+
 // Begin is called once the log durably names a new run. For a new store, which has no log,
 // the store's id stands for the run. A crash within Begin leaves a marker that says nothing.
 func (m *Marker) Begin(run, position uint64) {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,14 @@ func (s slot) lost() bool { return s.size == 0 }
 // the files can tell: a log that has lost only its end looks like one that was never any longer.
 // Every start finds a gap again until its segment is dropped.
 func (s *Store) Damage() []error { return s.damage }
+
+// NoteLostEnd takes the owner's word, just after Open, that the log once went further. It counts as a gap at the end.
+func (s *Store) NoteLostEnd() {
+	s.damage = append(s.damage, fmt.Errorf("%w: %s ends before a point that was synced: it is cut short, or an old copy", ErrCorrupt, s.directory.path))
+	for _, l := range s.Logs() {
+		l.doubtful = true
+	}
+}
 
 // DamagedSegment returns the last segment that is known to be damaged, to be treated like one that Excess named.
 func (s *Store) DamagedSegment() (segment uint64, ok bool) {

@@ -24,8 +24,9 @@
 // # Damage
 //
 // A bad frame is a torn write if it is the last one, and is cut off. Damage to
-// the very last frame cannot be told from that. It leaves the node with a
-// slightly old disk, which the host must cope with in any case.
+// the very last frame cannot be told from that by the files. Unless the owner
+// knows better (NoteLostEnd), it leaves the node with a slightly old disk, which
+// the host must cope with in any case.
 //
 // If another frame or segment follows a bad frame, it was once durable. That is a
 // gap, as is a missing segment, and Open goes on after it. Nothing in a gap says

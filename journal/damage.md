@@ -1,0 +1,51 @@
+# Damaged disks
+
+**The problem.** We had one answer to damage: stop, and tell the operator to empty the directory. An attack from outside showed it to be wrong twice.
+Some damage was not noticed: Pebble takes a bad record in its MANIFEST for the end, went back to between two tables of a snapshot, and the replica
+denied 432 of 600 records. And damage that was noticed cost far too much: one bit in a long-applied entry on each of two nodes, plus our advice, ended a cluster
+of which every byte still had two good copies. The approach is that of Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
+
+## The Raft log
+
+All of a node's replicas share a frame, so a bad one does not say whose records it held. The options were argued, not built:
+
+| Option | Why not, or why |
+|---|---|
+| Cut the log at the first bad frame | Every replica loses all that follows, and two such nodes lose writes. |
+| Correct one bit from the checksum | It mends a flipped bit, and no sector, truncation or missing segment. |
+| A second copy of each record's identity, as in the paper | It costs bytes on every write, and our frames are often smaller than a sector, which would take both. |
+| **Summarize every log once a second** | Nothing is added to a write. A summary has a log's bounds, last term, vote and meta, so it says what any earlier gap took, however large. |
+
+The price is that damage after the last summaries leaves every replica of the node in doubt. They then recover like any damaged replica. Summaries stop two rounds after the last entry, and a planned stop writes one more.
+
+An entry from before a gap may have been replaced in it. It stands if it was committed, or if the first entry after the gap has its term. A lost entry that is applied is forgotten.
+The others are fetched, and the entries after them are kept meanwhile, out of Raft's sight. Any replica lends them if it has the next entry with the same term. That
+needs no leader, which matters: two replicas with holes, and a third that was away, could not elect one.
+
+The files cannot tell a damaged last frame, or a truncated last segment, from a torn write. The marker in the machine's memory can, since it holds the last synced position. After a
+reboot such a log is an old disk, and is handled as one.
+
+## The engine
+
+- *Half a snapshot.* One atomic ingest would have fixed Pebble's case. We store the applied position last instead, which holds for any engine that keeps a prefix.
+- *The MANIFEST* is written twice. Going back is now harmless to answers, but Pebble also deletes every later table, so one bit would cost a node all its replicas.
+- *A bad table.* Cutting the damaged range out in place needs no room, but destroys what may be a last copy, and leaves bad blocks that only a later compaction reads.
+  We copy every space that can be read into a new engine, and set the old one aside. For 974 MiB in 32 spaces that took 3.9 and 4.4 s on a busy machine, with the files in the page cache, and 31 spaces survived.
+  It needs room for a second copy, and the node is down meanwhile. A node without that room stops until it has it.
+- *While running.* A failed read can be anywhere in a replica's work, so the process replaces itself, and the start does the repair. There is then one path to test.
+
+## Two damaged replicas
+
+The restart rule lets no two damaged replicas vouch for each other. A replica that has lost only entries or state still knows where its log ended. If a sound
+replica's log is as up to date as that, nothing can have been on the two alone, and they go on without an operator.
+
+## What the tests found
+
+The simulation now flips bits in, cuts and deletes the log's files, sets the engine back, drops spaces, and mixes logs, engines and views of different ages. `chaos` does the same to every kind of real file.
+
+- In its first 500 schedules, a founder that had once been its shard's only voter lost its log, believed its old state, and elected itself. A damaged replica now never goes on as the only voter that it knows.
+- Our first rule marked every replica that was created after any gap as damaged. Four of 1,000 schedules then waited for ever, on shards that had never held anything.
+- A log that outlasts its state's term was drawn in only 1 of 200 schedules aimed at it, since a leader has two entries in flight and our records are small. The fault now adds the long unsent end that large writes leave.
+- Keeping entries that a gap may have replaced was not caught by 600 schedules of damage. `FuzzRecovery` catches it with its fixed seeds.
+
+**Not done.** A shard with one replica cannot go on after it has lost something, even by an operator's word. Nothing reads the Raft log in the background, so damage there is found at a start or when a follower needs the entry.

@@ -44,6 +44,8 @@ replica's log is as up to date as that, nothing can have been on the two alone, 
 The simulation now flips bits in, cuts and deletes the log's files, sets the engine back, drops spaces, and mixes logs, engines and views of different ages. `chaos` does the same to every kind of real file.
 
 - In its first 500 schedules, a founder that had once been its shard's only voter lost its log, believed its old state, and elected itself. A damaged replica now never goes on as the only voter that it knows.
+- A mended replica kept the lower commit index that its hole had given it, campaigned with a group two changes old, and became a second leader of its term (1 schedule in 1,000).
+  The commit index is now restored up to the last change but one.
 - Our first rule marked every replica that was created after any gap as damaged. Four of 1,000 schedules then waited for ever, on shards that had never held anything.
 - A log that outlasts its state's term was drawn in only 1 of 200 schedules aimed at it, since a leader has two entries in flight and our records are small. The fault now adds the long unsent end that large writes leave.
 - Keeping entries that a gap may have replaced was not caught by 600 schedules of damage. `FuzzRecovery` catches it with its fixed seeds.

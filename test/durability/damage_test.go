@@ -144,7 +144,14 @@ func TestTwoLogsThatLoseTheirEndsDoNotVouchForEachOther(t *testing.T) {
 		l.damage(node, "log/*.log", func(content []byte) []byte { return content[:bytes.Index(content, email)] })
 	}
 	l.restart(a, b, c)
-	l.awaitStatus(waitingFor("n1"))
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if !slices.ContainsFunc(status.Problems, func(p string) bool {
+			return strings.Contains(p, "give-up n1 n2") || strings.Contains(p, "give-up n2 n1")
+		}) {
+			return fmt.Errorf("no operator is asked for: %q", status.Problems)
+		}
+		return nil
+	})
 	l.probe(longEnough)
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/node"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
 )
 
 // A rack runs whole nodes in this process, with their logs and data on crashable
@@ -90,6 +91,7 @@ func (r *rack) cutPower(stopLoad func(), unsyncedPercent int) {
 
 	// The rest of a directory is on the real disk, where the node also looks for its parts.
 	for i, dir := range r.dirs {
+		marker.Remove("", dir) // A machine's memory goes with its power.
 		must(r.t, os.WriteFile(filepath.Join(dir, "view"), views[i], 0o600))
 		must(r.t, os.MkdirAll(filepath.Join(dir, "log", "elsewhere"), 0o700))
 		must(r.t, os.MkdirAll(filepath.Join(dir, "data", "elsewhere"), 0o700))

@@ -275,6 +275,31 @@ func logFiles(d *disk) (contents []string) {
 	return contents
 }
 
+func appliedBySpace(d *disk) map[uint64]*wire.Applied {
+	states := map[uint64]*wire.Applied{}
+	for _, id := range d.engine.Spaces() {
+		space := d.engine.Space(id)
+		if stored := space.Get([]byte{0}); stored != nil {
+			states[id] = &wire.Applied{}
+			wire.MustDecode(states[id], stored)
+		}
+		space.Close()
+	}
+	return states
+}
+
+// checkAligned finds a log that a start has left at odds with its state. Its leader would probe it for ever.
+func (p *process) checkAligned(states map[uint64]*wire.Applied) {
+	for _, l := range p.logs.Logs()[1:] { // The first is the node's own.
+		var meta wire.ReplicaMeta
+		wire.MustDecode(&meta, l.Meta())
+		applied := states[meta.Space]
+		if term, err := l.Term(applied.GetIndex()); applied != nil && l.LastIndex() > 0 && (err != nil || term != applied.Term) {
+			p.fail("the log of shard %d on %s does not go on from its state", meta.Shard, p.machine)
+		}
+	}
+}
+
 // restartIfDamaged is deferred wherever a node's code runs. A real node that meets damage restarts itself.
 func (p *process) restartIfDamaged() {
 	switch cause := recover().(type) {

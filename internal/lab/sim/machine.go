@@ -178,6 +178,7 @@ func (m *machine) start(run uint64) {
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true
 	p.checkDeleted(d)
+	states := appliedBySpace(d)
 	defer p.upgradeIfStopped()
 	p.host = host.New(host.Config{
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
@@ -198,6 +199,7 @@ func (m *machine) start(run uint64) {
 		Seed:               m.rand.Uint64() | 1,
 		Offload:            func(work func()) { p.later(m.diskLatency(), work) },
 	})
+	p.checkAligned(states)
 	p.wake()
 }
 

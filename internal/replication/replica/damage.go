@@ -44,7 +44,17 @@ func (r *replica) align() {
 	r.noteDamage("this replica has lost entries, votes or state, and gets them from the others",
 		"applied", r.applied.Index, "log_kept_through", r.log.LastIndex(), "log_ended_at", end.GetIndex())
 	r.markDamaged(end)
+	r.restoreCommit()
 	r.log.SetMeta(wire.Encode(r.meta))
+}
+
+// restoreCommit raises a commit index that damage has lowered. Raft is safe only if a replica campaigns with a
+// group that is at most one change behind its log. A change is proposed only once the one before it is committed.
+func (r *replica) restoreCommit() {
+	if changes := r.changeEntriesAfter(r.applied.Index); len(changes) > 1 {
+		term, vote, commit := r.log.HardState()
+		r.log.SetHardState(term, vote, max(commit, changes[len(changes)-2].GetIndex()))
+	}
 }
 
 // mustHaveOthers stops the node if nobody could give a shard's replica back what it has lost.
@@ -147,6 +157,7 @@ func (r *replica) lend(to uint32, query *wire.Mend, hole raftlog.Hole) {
 
 func (r *replica) restartMended() {
 	r.logger.Info("this replica has its lost entries back")
+	r.restoreCommit()
 	if former := r.meta.FormerEnd; former != nil && !endsBefore(r.knownEnd(), former) {
 		r.meta.Damaged, r.meta.FormerEnd = false, nil
 		r.log.SetMeta(wire.Encode(r.meta))

@@ -69,6 +69,18 @@ func (r *replica) applyGroupChange(e *raftpb.Entry) {
 
 // changesAfter returns whom the entries after an index make voters, and whom they remove.
 func (r *replica) changesAfter(index uint64) (changes rejoin.Changes) {
+	for _, e := range r.changeEntriesAfter(index) {
+		switch cc, change := groupChange(e); cc.GetType() {
+		case raftpb.ConfChangeAddNode:
+			changes.Promoted = append(changes.Promoted, change)
+		case raftpb.ConfChangeRemoveNode:
+			changes.Removed = append(changes.Removed, change.Member.Replica)
+		}
+	}
+	return changes
+}
+
+func (r *replica) changeEntriesAfter(index uint64) (changes []*raftpb.Entry) {
 	for next := index + 1; next <= r.log.LastIndex(); {
 		entries, err := r.log.Entries(next, r.log.LastIndex()+1, 1<<20)
 		if err != nil {
@@ -76,12 +88,7 @@ func (r *replica) changesAfter(index uint64) (changes rejoin.Changes) {
 		}
 		for _, e := range entries {
 			if e.GetType() == raftpb.EntryConfChange {
-				switch cc, change := groupChange(e); cc.GetType() {
-				case raftpb.ConfChangeAddNode:
-					changes.Promoted = append(changes.Promoted, change)
-				case raftpb.ConfChangeRemoveNode:
-					changes.Removed = append(changes.Removed, change.Member.Replica)
-				}
+				changes = append(changes, e)
 			}
 		}
 		next += uint64(len(entries))

@@ -46,6 +46,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A flipped bit in a long-applied entry stopped its node. With two such nodes, following the advice to empty them killed the cluster. | Our test damaged one node, and expected exactly that stop and that advice. | The log recovers around gaps, and replicas lend each other entries. No message says to delete. | `TestTwoDamagedNodesMendEachOther`, `FuzzRecovery`; planted `lost-state-not-noted`, `nothing-lent` |
 | A log from before a failover, with data from after it, never caught up. | Only indexes were compared, and the simulation set whole disks back. | Terms are compared too. | `TestAStateOfAnotherTermResetsTheLog`; planted `state-term-not-compared` |
 | With one bit changed in `identity.json`, a node neither stopped nor rejoined. | The test's damage made the JSON invalid. | A checksum, and a second copy. | `TestAnyFlippedBitOrLostFileIsRepairedFromTheOtherCopy` |
+| A candidate whose disk was slow was elected by the others' votes before its own term was synced. After a restart that its marker vouched for, it could win that term again and log other entries under the same numbers. | The wait for that sync went out with the old restart rule, whose gate had been its only known reason. It takes a slow disk, an election and a crash within one sync. | A candidate syncs its term before it asks for votes. | `TestNobodyLeadsATermThatItsDiskCouldForget`; `model/restart.pml` |
+| A node answered a recovering replica in the place of a learner that it had yet to make. That fenced nobody, so the replica's twin could promote the learner and commit with it alone, and the answer still counted. | No model had that answer, and it needs a twin, a move and a late answer together. | Such an answer is invited only for a replica that has been a voter. | `node-does-not-answer-for-a-learner-yet-to-be-made`; `model/moves.pml` |
+| A new voter that had just restarted, and had yet to apply its promotion again, answered as a learner: without its log. | It needs megabytes to replay, and the simulation's logs are small. | A learner answers only once it has applied all that is committed. | `model/moves.pml` alone |
+| Two replicas that had each been told to give the other up would answer each other's crash vectors without end. | Found by reading. No test gives up both sides of a partition. | A vector from a replica that was given up gets no answer. | Nothing yet |
 
 ## Found by the simulation
 

@@ -123,3 +123,43 @@ Now the survivors recover whenever a majority becomes smaller, and nobody goes w
 
 **Unmounted volumes.** A blank disk used to replace the old store at once and for good. Making that revocable was not enough: the cluster also *fills* the blank stores, and two of them can
 vanish together when the volumes are mounted. So a blank store waits while any shard needs the old one. That adds 3.5 s to every replacement, the time that the old store must be silent.
+
+## What the models say
+
+The models were rewritten for crash vectors by someone who had not written the rule. `model/check` runs every scope below, and takes each rule out alone.
+They assert that no term is led twice, that no leader lacks a committed entry, and that a deposed leader answers no read.
+With three fixed voters they also assert, from every state, that somebody can win an election once all are back.
+
+| Model | Scope, besides a twin from an old copy | States |
+|---|---|---|
+| `restart.pml` | Three voters, three campaigns in three terms, and a read | 1,852,169 |
+| | Two terms, and a restart that a marker vouches for | 3,192,374 |
+| | A reboot of any process, with two campaigns for one term | 1,373,705 |
+| | A reboot, with a leader and one campaign against it | 3,869,761 |
+| | Five voters, three answers of four, two campaigns, and a read | 5,228,377 |
+| `moves.pml` | A promotion and a removal; the twin is of a voter that stays | 2,654,582 |
+| | The same, with a copy from any time | 12,949,785 |
+| | The twin is of the new replica | 3,630,252 |
+| | The twin is of the one that is removed | 7,325,214 |
+| | No twin: any one replica is given up at any point of the move | 6,337,203 |
+
+**Three holes**, all mended (`bugs.md`). Each was first suspected while writing the model, and breaks it when its fix is taken out.
+
+- *A candidate must still sync its term before it asks for votes.* Crash vectors did remove the old reason, and with only reboots the model holds without that wait.
+  The marker brings a new one. The library elects a candidate by the others' votes alone, and grants a vote twice to the same candidate. So one that forgets its term, and does not recover, can lead it twice.
+- *A node's answer in an absent replica's place fences nobody.* It must not be taken for a learner that is yet to be made.
+- *A learner that is replaying its log may be a voter already*, and must not leave its log out of an answer.
+
+**What is not needed for safety,** in these scopes.
+
+- The leader's own sync before a commit. The model commits on the followers' acknowledgements alone. The code keeps the wait, for the latency of reads.
+- Asking a voter that has just been removed. Its campaign needs a vote from someone who has fenced the asker's earlier incarnation.
+- One of the two conditions of `MustRecover`: either is enough, and with neither a write is lost. One move and one give-up are too little to justify removing one.
+
+**Only five voters** show that a leader must forget a fenced replica's acknowledgements and ReadIndex answers, and a candidate its votes. Of three, the leader is always among those who answer.
+
+**Not modelled:** damaged disks, a second give-up, a give-up together with an old disk, and five voters with a crash or a move. A reboot with two elections did not finish.
+In a move one leader does everything, and there is one later campaign. The scenarios in `internal/replication/rejoin/testdata` and the simulation cover some of the rest.
+
+**The simulation** caught six of this rule's seven planted bugs within 71 seeds. It missed `give-up-without-recovery` for four minutes, since its operator gave nodes up only after all faults had ended.
+The model's counterexample became a fault, `giveUpMidMove`, and seed 11 caught it.

@@ -49,7 +49,18 @@ is dropped the same way, under load. We did not measure what it costs a busy nod
 The checker assigns each call to a lifetime of its name by the call's times alone (`lifetimes.go`). The simulation's clients had always used the newest catalog, which no client behind a partition has,
 so those of the reused table use their own node's copy. Each planted bug was caught by the random schedules:
 
-see `-planted` in `internal/lab/sim`.
+| Planted | A seed that caught it, counting up from 1 |
+|---|--:|
+| `table-drop-times-out` | 552 |
+| `index-drop-times-out` | 283 |
+| `table-drop-forgets-indexes` | 14 |
+| `duplicate-from-dropped-index` | 243 |
+| `dropping-table-not-found` | 27 |
+| `dropping-index-not-found` | 120 |
+| `lookup-outlives-its-index` | 809 |
+
+The seeds shift with every change to the simulation: on other commits these took up to 2,000. The rules for rebuilds are held by scripted tests only.
+On real processes, 100 s of `chaos --faults drop-cut-off --nodes 5` with the first of these bugs gave 232 violations.
 
 The follower's bug hid for thousands of seeds from a fault that only cut links, probably because a node's heartbeats go round a broken link. It took a fault that keeps the news itself from one node,
 and clients that ask every replica the moment that a drop is acknowledged.

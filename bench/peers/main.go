@@ -26,7 +26,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := &cobra.Command{Use: "peers", SilenceUsage: true}
-	root.AddCommand(postgresCommand(), cassandraCommand(), &cobra.Command{
+	root.AddCommand(postgresCommand(), cassandraCommand(), bench.EchoCommand(), &cobra.Command{
 		Use:   "rows SYSTEM SWEEP.json",
 		Short: "Print the results of a sweep as lines of CSV",
 		Args:  cobra.ExactArgs(2),
@@ -50,11 +50,14 @@ func main() {
 func postgresCommand() *cobra.Command {
 	var cfg postgres.Config
 	cmd := sweepCommand("postgres", "a primary and two synchronous standbys", 0,
-		func(ctx context.Context, g *process.Group, timeout time.Duration) (traffic.Store, error) {
-			return postgres.Start(ctx, g, cfg, timeout)
+		func(ctx context.Context, g *process.Group, options bench.Options) (traffic.Store, error) {
+			// A connection carries one request at a time and caches no rows, so it is a client in itself.
+			// The tuned pools stay, and grow only if some client would have no connection.
+			cfg.Readers, cfg.Writers = max(cfg.Readers, options.Clients), max(cfg.Writers, options.Clients)
+			return postgres.Start(ctx, g, cfg, options.Timeout)
 		})
-	cmd.Flags().IntVar(&cfg.Readers, "readers", 32, "connections for lookups")
-	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes")
+	cmd.Flags().IntVar(&cfg.Readers, "readers", 32, "connections for lookups, or --clients if that is more")
+	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes, or --clients if that is more")
 	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 500, "microseconds that a commit waits for others to share its sync")
 	cmd.Flags().IntVar(&cfg.Segments, "wal-segments", 192, "WAL segments to make ahead, of 16 MiB each")
 	return cmd
@@ -63,23 +66,26 @@ func postgresCommand() *cobra.Command {
 func cassandraCommand() *cobra.Command {
 	var cfg cassandra.Config
 	cmd := sweepCommand("cassandra", "a materialized view and lightweight transactions", 15*time.Second,
-		func(ctx context.Context, g *process.Group, timeout time.Duration) (traffic.Store, error) {
-			return cassandra.Start(ctx, g, cfg, timeout)
+		func(ctx context.Context, g *process.Group, options bench.Options) (traffic.Store, error) {
+			return cassandra.Start(ctx, g, cfg, options.Timeout)
 		})
 	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start")
 	cmd.Flags().StringVar(&cfg.Heap, "heap", "8G", "each node's heap")
 	return cmd
 }
 
-type starter func(ctx context.Context, g *process.Group, timeout time.Duration) (traffic.Store, error)
+type starter func(ctx context.Context, g *process.Group, options bench.Options) (traffic.Store, error)
 
 func sweepCommand(name, what string, practice time.Duration, start starter) *cobra.Command {
 	options := bench.Defaults()
 	cmd := &cobra.Command{
 		Use:   name,
-		Short: fmt.Sprintf("Install and start %s with %s, load it, and run the mix at each of --rates", name, what),
+		Short: fmt.Sprintf("Install and start %s with %s, load it, and run the mix at --rate or each of --rates", name, what),
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if options.Rate > 0 {
+				options.Rates = []float64{options.Rate}
+			}
 			return sweep(cmd.Context(), options, practice, start)
 		},
 	}
@@ -100,10 +106,19 @@ func sweep(ctx context.Context, options bench.Options, practice time.Duration, s
 		return err
 	}
 	defer group.Stop()
-	store, err := start(ctx, group, options.Timeout)
+	store, err := start(ctx, group, options)
 	if err != nil {
 		return err
 	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	stopFloor, err := runner.DialFloor(self, "echo")
+	if err != nil {
+		return err
+	}
+	defer stopFloor()
 	runner.Meter = &usage.Processes{PIDs: group.PIDs, Children: true, Dir: group.Dir}
 	if err := runner.Prepare(ctx, store); err != nil {
 		return err

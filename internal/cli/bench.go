@@ -31,7 +31,7 @@ A wrong answer fails the run.`,
 		newScenario("steady", "Run the mix at --rate").command((*bench.Cluster).Steady),
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
 		capacityCommand(), failoverCommand(), hotCommand(), backfillCommand(),
-		churnCommand(), overloadCommand(), largeCommand(), loadCommand(), auditCommand(), mergeCommand(),
+		churnCommand(), overloadCommand(), largeCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
 	)
 	return cmd
 }
@@ -78,7 +78,7 @@ func failoverCommand() *cobra.Command {
 	flags.StringSliceVar(&f.Faults, "faults", []string{"kill", "freeze"}, "one run for each")
 	flags.StringSliceVar(&f.Lost, "lost", nil, "with --addr: the names of the nodes that you will take away yourself")
 	flags.DurationVar(&f.At, "fault-at", 5*time.Second, "when the fault comes, from the start of the measured time")
-	flags.IntVar(&f.Clients, "clients", 5000, "clients that write and then query with their token, once a second")
+	flags.IntVar(&f.TokenHolders, "token-holders", 5000, "users who write and then query with their token, once a second")
 	return cmd
 }
 
@@ -156,12 +156,13 @@ func (s *scenario) nothing(*bench.Cluster, context.Context) (*report.Result, err
 
 func mergeCommand() *cobra.Command {
 	var json string
+	var seconds bool
 	cmd := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Join the results that the parts of a run wrote",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			result, err := bench.Merge(files, cmd.OutOrStdout(), json)
+			result, err := bench.Merge(files, cmd.OutOrStdout(), json, seconds)
 			if result == nil {
 				return err
 			}
@@ -169,5 +170,6 @@ func mergeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&json, "json", "", "write the joined results to this file")
+	cmd.Flags().BoolVar(&seconds, "seconds", false, "also print the p99s of each second")
 	return cmd
 }

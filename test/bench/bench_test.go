@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
-const small = " --seed 7 --accounts 200 --orders 1000 --merchants 20 --rate 200 --duration 2s --warmup 0s --timeout 30s" +
+const small = " --seed 7 --accounts 200 --orders 1000 --merchants 20 --rate 200 --duration 2s --warmup 0s --timeout 30s --clients 4" +
 	" --account-shards 2 --order-shards 4 --email-shards 2 --merchant-shards 2 --status-shards 2"
 
 // bench returns the path of the results.
@@ -41,7 +41,10 @@ func expectRight(t *testing.T, path string) *report.Result {
 }
 
 func TestSteadyOnItsOwnCluster(t *testing.T) {
-	expectRight(t, bench(t, "steady --nodes 3"+small))
+	r := expectRight(t, bench(t, "steady --nodes 3 --record-bytes 3000"+small))
+	if bare := r.Other["floor"]; r.Floor == nil || bare.Count == bare.Errors {
+		t.Errorf("the floor is %+v, from %+v", r.Floor, bare)
+	}
 }
 
 func TestLoadOnceAndRunManyTimes(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
@@ -71,7 +72,9 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 type Cluster struct {
 	*Runner
 	ClusterOptions
+	// client loads, audits and administers. The measured traffic goes through the others.
 	client *client.Client
+	others []*client.Client
 	shop   quillmart.Shop
 	// local is nil if somebody else runs the nodes.
 	local *local.Cluster
@@ -87,17 +90,24 @@ func Run(ctx context.Context, options Options, where ClusterOptions, out, log io
 		return err
 	}
 	c := &Cluster{Runner: runner, ClusterOptions: where}
+	var echo []string
 	if len(c.Addresses) == 0 {
 		stop, err := c.start(ctx)
 		if err != nil {
 			return err
 		}
 		defer stop()
+		echo = []string{c.Binary, "bench", "echo"}
 	}
+	stopFloor, err := c.DialFloor(echo...)
+	if err != nil {
+		return err
+	}
+	defer stopFloor()
+	defer c.hangUp()
 	if err := c.dial(ctx); err != nil {
 		return err
 	}
-	defer c.client.Close()
 	if err := c.prepare(ctx); err != nil {
 		return err
 	}
@@ -123,6 +133,12 @@ func Verdict(result *report.Result) error {
 func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 	if c.Part.Count > 1 {
 		return nil, errors.New("--part needs --addr")
+	}
+	if c.Binary == "" {
+		c.Binary, err = os.Executable()
+		if err != nil {
+			return nil, err
+		}
 	}
 	dir, remove := c.Dir, func() {}
 	if dir == "" {
@@ -165,7 +181,25 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 	}
 	c.TLS, c.web = config.TLS != nil, &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}}
 	c.client, err = client.Dial(ctx, config)
-	return err
+	if err != nil {
+		return err
+	}
+	for range c.Clients {
+		other, err := client.Dial(ctx, config)
+		if err != nil {
+			return err
+		}
+		c.others = append(c.others, other)
+	}
+	return nil
+}
+
+func (c *Cluster) hangUp() {
+	for _, each := range append(c.others, c.client) {
+		if each != nil {
+			_ = each.Close()
+		}
+	}
 }
 
 func (c *Cluster) prepare(ctx context.Context) error {
@@ -192,7 +226,11 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	} else if c.local == nil {
 		c.Meter = &usage.Remote{} // the first part meters the nodes for all
 	}
-	if err := c.Prepare(ctx, c.shop); err != nil {
+	var shops []traffic.Store
+	for _, other := range c.others {
+		shops = append(shops, quillmart.Shop{Cluster: other})
+	}
+	if err := c.Prepare(ctx, c.shop, shops...); err != nil {
 		return err
 	}
 	if c.local != nil {

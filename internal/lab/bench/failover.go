@@ -33,8 +33,8 @@ type Failure struct {
 	Lost []string
 	// At counts from the start of the measured time.
 	At time.Duration
-	// Each client writes and queries once a second, or less often if that would be over half of the load.
-	Clients int
+	// Each token holder writes and queries once a second, or less often if that would be over half of the load.
+	TokenHolders int
 }
 
 // Failover takes away a node under 60% of the capacity. The run that counts is the worst.
@@ -74,7 +74,7 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 	apart, victim := &bystanders{}, -1
 	var fetches [2]float64 // per second, before and after
 	t := c.even("failover", fault, rate, c.Duration)
-	t.mix, t.bystanders = c.Mix.Blend(tokenHolders, min(2*float64(f.Clients)/rate, 0.5)), apart
+	t.mix, t.bystanders = c.Mix.Blend(tokenHolders, min(2*float64(f.TokenHolders)/rate, 0.5)), apart
 	t.during = func(ctx context.Context, start time.Time) error {
 		at, lost, first := start.Add(f.At), f.Lost, c.metrics()
 		if c.local != nil {

@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// About what a record takes on disk with its entries, by docs/capacity.md.
-	recordBytes = 300
+	// About what a record takes on disk beyond its filler, with its entries, by docs/capacity.md.
+	recordOverhead = 100
 	// A node that is not whole again after this long ends the scenario.
 	longestRepair = time.Hour
 )
 
 // FifthOfData returns a fifth of what each node will hold.
 func FifthOfData(o Options, nodes int) int64 {
-	return (o.Size.Orders + o.Size.Accounts) * recordBytes * int64(min(placement.Replicas, nodes)) / int64(nodes) / 5
+	return (o.Size.Orders + o.Size.Accounts) * int64(recordOverhead+o.Size.RecordBytes) * int64(min(placement.Replicas, nodes)) / int64(nodes) / 5
 }
 
 // Large runs the mix on nodes whose data is far larger than their memory. Under

@@ -11,7 +11,7 @@ import (
 var figures = map[string]func(*report.Result){"failover": failoverFigures, "overload": overloadFigures, "churn": churnFigures}
 
 // Merge joins the files that the parts of a run wrote, and prints and saves the result.
-func Merge(paths []string, out io.Writer, json string) (*report.Result, error) {
+func Merge(paths []string, out io.Writer, json string, seconds bool) (*report.Result, error) {
 	var parts []*report.Result
 	for _, path := range paths {
 		part, err := report.Read(path)
@@ -24,7 +24,9 @@ func Merge(paths []string, out io.Writer, json string) (*report.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if result.Scenario == "failover" {
+	if seconds {
+		result.PrintTimeline(out)
+	} else if result.Scenario == "failover" {
 		printFailover(result, out)
 	}
 	return result, publish(result, out, json, false)

@@ -17,6 +17,7 @@ type Options struct {
 	Size        quillmart.Size `json:"size"`
 	Seed        uint64         `json:"-"`
 	Mix         traffic.Mix    `json:"mix"`
+	Clients     int            `json:"clients"`
 	Rate        float64        `json:"rate,omitempty"`
 	Rates       []float64      `json:"rates,omitempty"`
 	Capacity    float64        `json:"capacity,omitempty"`
@@ -29,6 +30,8 @@ type Options struct {
 	Audit       bool           `json:"-"`
 	Part        quillmart.Part `json:"-"`
 	StartAt     int64          `json:"-"`
+	Floor       []string       `json:"-"`
+	Seconds     bool           `json:"-"`
 	JSON        string         `json:"-"`
 	Profiles    string         `json:"-"`
 }
@@ -36,7 +39,7 @@ type Options struct {
 // Defaults returns the settings of docs/workloads.md.
 func Defaults() Options {
 	return Options{
-		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole,
+		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole, Clients: 64,
 		Duration: 30 * time.Second, Warmup: 3 * time.Second, Timeout: 5 * time.Second, MaxInFlight: 30_000, Audit: true,
 	}
 }
@@ -50,6 +53,7 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&o.Warmup, "warmup", o.Warmup, "unmeasured load before each run")
 	f.DurationVar(&o.Hold, "hold", o.Hold, "for capacity: the rate must also hold this long")
 	f.Var(&o.Mix, "mix", "the weight of each operation; status_list needs the index by_status")
+	f.IntVar(&o.Clients, "clients", o.Clients, "this generator's clients, each with its own connections and caches")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "the seed of the data and the traffic (default: a new one)")
 
 	f.Int64Var(&o.Size.Accounts, "accounts", o.Size.Accounts, "accounts to load")
@@ -57,6 +61,7 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.Int64Var(&o.Size.Merchants, "merchants", o.Size.Merchants, "how many merchants there are")
 	f.Float64Var(&o.Size.MerchantSkew, "merchant-skew", o.Size.MerchantSkew, "the Zipf exponent of merchants; 0 is uniform")
 	f.Float64Var(&o.Size.AccountSkew, "account-skew", o.Size.AccountSkew, "the Zipf exponent of active accounts")
+	f.IntVar(&o.Size.RecordBytes, "record-bytes", o.Size.RecordBytes, "the bytes of filler in each account and order")
 	f.BoolVar(&o.Loaded, "loaded", o.Loaded, "go on with the data of earlier runs; give their --seed and sizes")
 	f.BoolVar(&o.Audit, "audit", o.Audit, "compare the indexes with the tables at the end")
 
@@ -64,6 +69,8 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.Int64Var(&o.StartAt, "start-at", o.StartAt, "when measuring begins, in seconds since 1970")
 	f.DurationVar(&o.Timeout, "timeout", o.Timeout, "how long a call may take")
 	f.IntVar(&o.MaxInFlight, "max-in-flight", o.MaxInFlight, "operations beyond so many at once count as errors")
+	f.StringSliceVar(&o.Floor, "floor", o.Floor, "where the command echo listens on the servers' machines (default: start one if the servers are started here)")
+	f.BoolVar(&o.Seconds, "seconds", o.Seconds, "also print the p99s of each second")
 	f.StringVar(&o.JSON, "json", o.JSON, "write the results to this file")
 	f.StringVar(&o.Profiles, "profiles", o.Profiles, "write CPU profiles of each run into this directory")
 }
@@ -77,6 +84,8 @@ func (o *Options) settle() error {
 		return errors.New("--duration and --hold must be whole seconds")
 	case o.Rate < 0 || o.Capacity < 0 || slices.ContainsFunc(o.Rates, func(rate float64) bool { return rate <= 0 }):
 		return errors.New("rates must be above zero")
+	case o.Clients < 1:
+		return errors.New("--clients must be 1 or more")
 	case o.Size.Accounts < o.Part.Count:
 		return errors.New("each part needs an account")
 	case o.Seed == 0:

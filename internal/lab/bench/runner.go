@@ -46,6 +46,9 @@ type Runner struct {
 	// scrape, unless nil, reads the servers' own metrics.
 	scrape func() usage.Metrics
 
+	// roundTrip is nil if the floor is not timed.
+	roundTrip func() error
+
 	generator *traffic.Generator
 	ballast   []byte
 	// byStatus says that the audit is to cover that index.
@@ -63,9 +66,14 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\n", args...) }
 
 // Prepare loads a store whose tables exist, or learns what earlier runs have left in it.
-func (r *Runner) Prepare(ctx context.Context, store traffic.Store) error {
+// The measured traffic goes through the clients, if there are any, and the load teaches them nothing.
+func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...traffic.Store) error {
 	r.generator = traffic.New(store, quillmart.NewData(r.Size, r.Seed), r.Part, r.MaxInFlight)
-	if r.byStatus = r.Mix[report.StatusList] > 0; r.byStatus {
+	if len(clients) > 0 {
+		r.generator.Clients = clients
+	}
+	r.byStatus = r.Mix[report.StatusList] > 0
+	if r.byStatus {
 		r.generator.Oracle.WatchAll()
 	}
 	began := time.Now()
@@ -181,7 +189,8 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 		return err
 	})
 	errs := r.generator.Run(loading, traffic.Plan{
-		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder, Bystanders: t.bystanders,
+		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder,
+		Bystanders: t.bystanders, RoundTrip: r.roundTrip,
 	})
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, err
@@ -194,6 +203,9 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	result.ErrorsByCode, result.ErrorExamples = errs.Counts, errs.Examples
 	result.AddWrong(r.generator.Oracle.TakeWrong())
 	result.Summarize()
+	if r.Seconds {
+		result.PrintTimeline(r.Log)
+	}
 	r.logf("%s", result.Line())
 	return result, nil
 }

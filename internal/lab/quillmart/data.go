@@ -53,23 +53,23 @@ type Size struct {
 	// The exponents of the Zipf laws that merchants and active accounts follow. 0 is uniform.
 	MerchantSkew float64 `json:"merchant_skew"`
 	AccountSkew  float64 `json:"account_skew"`
+	// RecordBytes is the length of an account's profile, and of an order's note.
+	RecordBytes int `json:"record_bytes"`
 }
 
 // OneMachine is the size for benchmarks on one machine.
-var OneMachine = Size{Accounts: 300_000, Orders: 1_000_000, Merchants: 10_000, MerchantSkew: 0.99, AccountSkew: 0.8}
+var OneMachine = Size{Accounts: 300_000, Orders: 1_000_000, Merchants: 10_000, MerchantSkew: 0.99, AccountSkew: 0.8, RecordBytes: 200}
 
 // Check refuses a size that makes no shop.
 func (s Size) Check() error {
-	if s.Accounts < 1 || s.Merchants < 1 || s.Orders < 0 || s.MerchantSkew < 0 || s.AccountSkew < 0 {
+	if s.Accounts < 1 || s.Merchants < 1 || s.Orders < 0 || s.MerchantSkew < 0 || s.AccountSkew < 0 || s.RecordBytes < 0 {
 		return errors.New("a shop needs an account and a merchant, and no size or skew can be negative")
 	}
 	return nil
 }
 
-const (
-	fillerBytes = 200
-	letterBytes = 1 << 20
-)
+// A filler begins at one of so many random letters.
+const letterBytes = 1 << 20
 
 // The shop opened at this time, and took a loaded order every millisecond from then on.
 var opening = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
@@ -85,7 +85,7 @@ type Data struct {
 // NewData returns the data of a seed.
 func NewData(size Size, seed uint64) *Data {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	letters := make([]byte, letterBytes+fillerBytes)
+	letters := make([]byte, letterBytes+size.RecordBytes)
 	for i := range letters {
 		letters[i] = 'a' + byte(rng.IntN(26))
 	}
@@ -133,7 +133,7 @@ func (d *Data) Merchant(u float64) int64 { return d.merchants.Rank(u) }
 
 // Filler turns a random number into the text that brings a record to its size.
 func (d *Data) Filler(random uint64) string {
-	return d.letters[random%letterBytes:][:fillerBytes]
+	return d.letters[random%letterBytes:][:d.RecordBytes]
 }
 
 // hash is the finalizer of SplitMix64.

@@ -54,6 +54,10 @@ func (r *Result) printWaits(out io.Writer) {
 		}
 	}
 	table.Flush()
+	if r.Floor != nil {
+		login, list := r.Floor.Ratios[Login.String()], r.Floor.Ratios[List.String()]
+		fmt.Fprintf(out, "times the floor: login p50 %.2f p99 %.2f, list p50 %.2f p99 %.2f\n", login.P50, login.P99, list.P50, list.P99)
+	}
 }
 
 // Line describes a run in one line.
@@ -77,18 +81,23 @@ func (r *Result) Line() string {
 // PrintSeconds writes the p99 of some kinds for each second in [from, to).
 func (r *Result) PrintSeconds(out io.Writer, from, to int, of ...Kind) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "second\tanswered\t")
+	fmt.Fprint(table, "second\tanswered\terrors\t")
 	for _, kind := range of {
 		fmt.Fprint(table, kind, "\t")
 	}
 	for i := max(from, 0); i < min(to, len(r.Series)); i++ {
-		fmt.Fprintf(table, "\n%+d\t%d\t", i-r.EventAt, r.Series[i].Answered)
+		fmt.Fprintf(table, "\n%+d\t%d\t%d\t", i-r.EventAt, r.Series[i].Answered, r.Series[i:i+1].Errors())
 		for _, kind := range of {
 			fmt.Fprint(table, ms(r.Series[i].Waits[kind.String()].P99), "\t")
 		}
 	}
 	fmt.Fprintln(table)
 	table.Flush()
+}
+
+// PrintTimeline writes the p99 of the main kinds for every second.
+func (r *Result) PrintTimeline(out io.Writer) {
+	r.PrintSeconds(out, 0, len(r.Series), Login, List, TokenList, Create, Close, Update, Signup, Floor)
 }
 
 func ms(wait float64) string {

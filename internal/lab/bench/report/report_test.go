@@ -35,6 +35,7 @@ func TestMergedPartsEqualTheWhole(t *testing.T) {
 		from := time.Duration(i) * time.Millisecond
 		for _, r := range []*Recorder{whole, parts[i%2]} {
 			r.Record(Late, from, from, false)
+			r.Record(Floor, from, from+time.Duration(1+i%2*i)*time.Microsecond, false)
 			r.Record(Kind(i%3), from, from+time.Duration(i*i)*20, i%500 == 0)
 		}
 		if i == 1500 {
@@ -44,7 +45,7 @@ func TestMergedPartsEqualTheWhole(t *testing.T) {
 	want := &Result{Series: pack(whole)}
 	want.Summarize()
 	got, err := Merge([]*Result{{Series: pack(parts[0])}, {Series: pack(parts[1])}})
-	if err != nil || !reflect.DeepEqual(got.Ops, want.Ops) || got.Rate != want.Rate {
+	if err != nil || !reflect.DeepEqual(got.Ops, want.Ops) || !reflect.DeepEqual(got.Floor, want.Floor) || got.Floor == nil || got.Rate != want.Rate {
 		t.Errorf("merged: %v, %v\nwhole: %v", got.Line(), err, want.Line())
 	}
 }

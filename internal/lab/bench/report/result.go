@@ -42,6 +42,8 @@ type Result struct {
 	MaxVisible float64          `json:"max_visible_ms"`
 	Ops        map[string]Waits `json:"ops"`
 	Other      map[string]Waits `json:"other_waits"`
+	// Floor is there if bare round trips were timed.
+	Floor *FloorWaits `json:"floor,omitempty"`
 	// Broken names the limits that did not hold.
 	Broken []string `json:"limits_broken"`
 
@@ -50,6 +52,33 @@ type Result struct {
 	Series  Series   `json:"series,omitempty"`
 	// Runs has every run of a scenario that makes several. The rest then repeats the one that counts.
 	Runs []*Result `json:"runs,omitempty"`
+}
+
+// FloorWaits are the waits for a bare round trip, and the lookups' as multiples of them.
+type FloorWaits struct {
+	P50    float64          `json:"p50_ms"`
+	P99    float64          `json:"p99_ms"`
+	Ratios map[string]Ratio `json:"ratios"`
+}
+
+// Ratio compares two sets of waits, median with median and p99 with p99.
+type Ratio struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+}
+
+func floorOf(s Series) *FloorWaits {
+	bare := s.Waits(Floor)
+	if bare.P50 == 0 {
+		return nil
+	}
+	floor := &FloorWaits{bare.P50, bare.P99, map[string]Ratio{}}
+	for _, kind := range Lookups {
+		if w := s.Waits(kind); w.Count > 0 {
+			floor.Ratios[kind.String()] = Ratio{w.P50 / bare.P50, w.P99 / bare.P99}
+		}
+	}
+	return floor
 }
 
 // Figure is a number whose name ends in its unit.
@@ -113,6 +142,7 @@ func (r *Result) Summarize() {
 	r.Offered, r.Rate = float64(scheduled)/seconds, r.Series.Rate()
 	r.MaxVisible = r.Series.Waits(Visible, StatusVisible).Max
 	r.Broken = r.Series.Broken()
+	r.Floor = floorOf(r.Series)
 
 	r.ServerCPU, r.GeneratorCPU = 0, 0
 	perOp := 1e6 / max(r.Rate*seconds, 1)

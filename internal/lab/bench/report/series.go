@@ -52,6 +52,16 @@ func (s Series) Rate() float64 {
 	return float64(answered) / float64(max(len(s), 1))
 }
 
+// Errors returns how many operations failed.
+func (s Series) Errors() (n int64) {
+	for _, second := range s {
+		for kind := range Operations {
+			n += second.Waits[kind.String()].Errors
+		}
+	}
+	return n
+}
+
 // WorstP99 returns the highest p99 of any of these kinds in any one second.
 func (s Series) WorstP99(of ...Kind) (worst float64) {
 	for _, second := range s {

@@ -40,6 +40,10 @@ const (
 	LoginApart
 	ListApart
 	TokenListApart
+	// The logins that came to a client which had never looked up their email.
+	FirstLogin
+	// Bare TCP round trips to the servers' machines.
+	Floor
 
 	kinds
 	// Operations is how many kinds are operations.
@@ -55,6 +59,7 @@ var (
 var names = [kinds]string{
 	"login", "list", "token_list", "status_list", "create", "close", "update", "signup", "change_email",
 	"visible", "status_visible", "late", "refusal", "token_outcome", "login_apart", "list_apart", "token_list_apart",
+	"first_login", "floor",
 }
 
 func (k Kind) String() string { return names[k] }

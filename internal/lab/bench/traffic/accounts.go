@@ -16,9 +16,12 @@ func (w *worker) login(due oracle.Time) {
 			h.Email = quillmart.Email(-w.rng.Int64())
 		}
 	}
-	got, err := w.Store.Login(background, h.Email)
+	got, err := w.client.Login(background, h.Email)
 	now := w.now()
 	w.finish(report.Login, due, now, err)
+	if w.seen.add(w.client, h.Email) {
+		w.record(report.FirstLogin, due, now, err != nil)
+	}
 	if w.Bystanders != nil && w.Bystanders.Login(h.Email, h.ID) {
 		w.record(report.LoginApart, due, now, err != nil)
 	}
@@ -31,16 +34,16 @@ func (w *worker) login(due oracle.Time) {
 
 func (w *worker) signUp(due oracle.Time) {
 	if h := w.Oracle.Active(w.rng.Float64()); w.rng.IntN(raceOdds) == 0 && w.Oracle.BeginChange(h) {
-		w.Oracle.EndTheft(h, oracle.OutcomeOf(w.signUpAs(h.Email, due)))
+		w.Oracle.EndTheft(h, oracle.OutcomeOf(w.signUpAs(w.client, h.Email, due)))
 		return
 	}
-	w.claim(due, func(email string) error { return w.signUpAs(email, due) })
+	w.claim(due, func(email string) error { return w.signUpAs(w.client, email, due) })
 }
 
-func (r *run) signUpAs(email string, due oracle.Time) error {
+func (r *run) signUpAs(c client, email string, due oracle.Time) error {
 	account := r.Data.Account(r.Oracle.NewID(r.now()))
 	account.Email = email
-	err := r.Store.SignUp(background, account)
+	err := c.SignUp(background, account)
 	if err == nil {
 		r.Oracle.SignedUp()
 	}
@@ -52,7 +55,7 @@ func (w *worker) changeEmail(due oracle.Time) {
 	for range draws {
 		if h := w.Oracle.Active(w.rng.Float64()); w.Oracle.BeginChange(h) {
 			email, own, rival := w.claim(due, func(email string) error {
-				err := w.Store.ChangeEmail(background, h.Account, email)
+				err := w.client.ChangeEmail(background, h.Account, email)
 				w.finishClaim(report.ChangeEmail, due, err)
 				return err
 			})
@@ -72,7 +75,8 @@ func (w *worker) claim(due oracle.Time, write func(email string) error) (email s
 		return email, oracle.OutcomeOf(err), oracle.Refused
 	}
 	raced := make(chan error)
-	go func() { raced <- w.signUpAs(email, due) }()
+	other := w.drawClient(w.rng)
+	go func() { raced <- w.signUpAs(other, email, due) }()
 	err := write(email)
 	rivalErr := <-raced
 	w.Oracle.CheckClaims(email, err, rivalErr)

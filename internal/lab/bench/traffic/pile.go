@@ -50,7 +50,7 @@ func (g *Generator) TimePage(merchant int64, length time.Duration) report.Waits 
 	for g.now().Sub(start) < length {
 		l := oracle.Listing{Query: quillmart.Query{Merchant: merchant}}
 		sent := g.now()
-		_, replied, err := g.list(background, l, 0)
+		_, replied, err := g.list(background, g.Store, l, 0)
 		recorder.Record(report.List, sent.Sub(start), replied.Sub(start), err != nil)
 	}
 	var series report.Series

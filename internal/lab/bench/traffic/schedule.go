@@ -18,6 +18,8 @@ const (
 	// Visibility is probed once for so many operations, within these rates a second.
 	opsPerProbe          = 200
 	minProbes, maxProbes = 2, 50
+	// So many bare round trips are timed each second, at most one for each operation.
+	floorRate = 500
 	// One goroutine hands out at most so many operations a second. It must wake a worker for each.
 	dispatcherRate = 50_000
 	maxIdle        = 512
@@ -29,22 +31,28 @@ var errNoWorker = errors.New("the generator has too many calls in flight")
 
 // Generator drives one store with one part of the traffic.
 type Generator struct {
-	Store  Store
-	Data   *quillmart.Data
-	Part   quillmart.Part
-	Oracle *oracle.Oracle
+	// Store loads and audits. Clients get the measured operations, at random, and are only Store unless replaced.
+	Store   Store
+	Clients []Store
+	Data    *quillmart.Data
+	Part    quillmart.Part
+	Oracle  *oracle.Oracle
 	// MaxInFlight bounds the workers.
 	MaxInFlight int
 
 	epoch time.Time
 	runs  uint64
+	seen  sightings
 	// The audit has waited in vain for an index once, and will not again.
 	diverged atomic.Bool
 }
 
 // New returns a generator for an empty store. Follow with Load or Resume.
 func New(store Store, data *quillmart.Data, part quillmart.Part, maxInFlight int) *Generator {
-	return &Generator{Store: store, Data: data, Part: part, Oracle: oracle.New(data, part), MaxInFlight: maxInFlight, epoch: time.Now()}
+	return &Generator{
+		Store: store, Clients: []Store{store}, Data: data, Part: part, Oracle: oracle.New(data, part), MaxInFlight: maxInFlight,
+		epoch: time.Now(), seen: newSightings(),
+	}
 }
 
 func (g *Generator) now() oracle.Time { return g.time(time.Now()) }
@@ -72,6 +80,8 @@ type Plan struct {
 	Giant float64
 	// Bystanders may be nil.
 	Bystanders Bystanders
+	// RoundTrip, unless nil, makes a bare one. It is scheduled and timed like an operation.
+	RoundTrip func() error
 }
 
 // Errors describes the failed operations of a run, by their code.
@@ -155,6 +165,7 @@ func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to or
 
 	next := gap * float64(d.Part.Index+int64(d.index)*d.Part.Count) / turns
 	nextProbe := probeGap * float64(d.index) / float64(d.count)
+	floorGap, nextFloor := 1e6*float64(d.count)/floorRate, 0.0
 	for due := from + oracle.Time(next); due < to && ctx.Err() == nil; {
 		now := d.now()
 		if due > now {
@@ -166,6 +177,10 @@ func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to or
 			if next += gap; next > nextProbe {
 				nextProbe += probeGap
 				d.dispatch(d.drawProbe(due))
+			}
+			if d.RoundTrip != nil && next > nextFloor {
+				nextFloor += floorGap
+				d.dispatch(job{kind: report.Floor, due: due})
 			}
 		}
 	}

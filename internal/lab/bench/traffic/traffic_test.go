@@ -13,7 +13,7 @@ import (
 
 const testOps = 4000
 
-var testData = quillmart.NewData(quillmart.Size{Accounts: 200, Orders: 4000, Merchants: 20, MerchantSkew: 0.99, AccountSkew: 0.8}, 1)
+var testData = quillmart.NewData(quillmart.Size{Accounts: 200, Orders: 4000, Merchants: 20, MerchantSkew: 0.99, AccountSkew: 0.8, RecordBytes: 200}, 1)
 
 func load(t *testing.T, store Store, part quillmart.Part) *Generator {
 	g := New(store, testData, part, testOps*2)

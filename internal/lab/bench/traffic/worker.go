@@ -37,10 +37,13 @@ var (
 type worker struct {
 	*run
 	rng *rand.Rand
+	// client makes all the calls of the job in hand.
+	client client
 }
 
 func (w *worker) do(j job) {
 	w.record(report.Late, j.due, w.now(), false)
+	w.client = w.drawClient(w.rng)
 	switch j.kind {
 	case report.Login:
 		w.login(j.due)
@@ -62,6 +65,9 @@ func (w *worker) do(j job) {
 		w.changeEmail(j.due)
 	case report.Visible, report.StatusVisible:
 		w.probe(j.kind)
+	case report.Floor:
+		err := w.RoundTrip()
+		w.record(j.kind, j.due, w.now(), err != nil)
 	}
 }
 
@@ -89,11 +95,11 @@ func (r *run) finish(kind report.Kind, due, now oracle.Time, err error) {
 }
 
 // list sends a query and checks its page. It reports whether that has the order with this id.
-func (g *Generator) list(ctx context.Context, l oracle.Listing, id int64) (found bool, now oracle.Time, err error) {
+func (g *Generator) list(ctx context.Context, store Store, l oracle.Listing, id int64) (found bool, now oracle.Time, err error) {
 	page := pages.Get().(*quillmart.Page)
 	defer pages.Put(page)
 	l.Sent = g.now()
-	err = g.Store.List(ctx, l.Query, page)
+	err = store.List(ctx, l.Query, page)
 	l.Replied = g.now()
 	if err != nil {
 		return false, l.Replied, err
@@ -113,7 +119,7 @@ func (w *worker) lookUp(kind report.Kind, due oracle.Time, l oracle.Listing) {
 		defer cancel()
 		apart = report.TokenListApart
 	}
-	_, now, err := w.list(ctx, l, 0)
+	_, now, err := w.list(ctx, w.client.Store, l, 0)
 	w.finish(kind, due, now, err)
 	if w.Bystanders == nil || kind == report.StatusList {
 		return
@@ -127,14 +133,14 @@ func (w *worker) lookUp(kind report.Kind, due oracle.Time, l oracle.Listing) {
 }
 
 func (w *worker) create(order quillmart.Order) (token string, now oracle.Time, err error) {
-	token, err = w.Store.PutOrder(background, order)
+	token, err = w.client.PutOrder(background, order)
 	now = w.now()
 	w.Oracle.EndCreate(order, oracle.OutcomeOf(err), now)
 	return token, now, err
 }
 
 func (w *worker) close(order quillmart.Order) (token string, now oracle.Time, err error) {
-	token, err = w.Store.CloseOrder(background, order)
+	token, err = w.client.CloseOrder(background, order)
 	now = w.now()
 	w.Oracle.EndClose(order, oracle.OutcomeOf(err), now)
 	w.expectFound(order, err)
@@ -174,7 +180,7 @@ func (w *worker) update(due oracle.Time) {
 	for range draws {
 		if order, ok := w.Oracle.AnyOpen(w.merchant(), w.rng.Uint64()); ok {
 			order.Note = w.Data.Filler(w.rng.Uint64())
-			err = w.Store.Annotate(background, order)
+			err = w.client.Annotate(background, order)
 			w.expectFound(order, err)
 			break
 		}
@@ -196,7 +202,7 @@ func (w *worker) probe(kind report.Kind) {
 		l.Merchant = quillmart.AnyMerchant
 	}
 	for {
-		found, now, _ := w.list(background, l, order.ID)
+		found, now, _ := w.list(background, w.client.Store, l, order.ID)
 		waited := now.Sub(acknowledged)
 		if found || waited > probeTimeout {
 			w.record(kind, acknowledged, now, !found)
@@ -206,6 +212,6 @@ func (w *worker) probe(kind report.Kind) {
 	}
 	w.Oracle.BeginCloseHeld(order, w.now())
 	if _, _, err := w.close(order); err == nil {
-		_, _, _ = w.list(background, l, 0)
+		_, _, _ = w.list(background, w.client.Store, l, 0)
 	}
 }

@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/floor"
+)
+
+// EchoCommand is the far end of the floor's round trips, for every program that has a Runner.
+func EchoCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "echo",
+		Short: "Answer the floor's round trips; run it on each node's machine while you measure, and name it in --floor",
+		Args:  cobra.NoArgs,
+	}
+	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the address to listen on; whoever reaches it gets their own bytes back")
+	attached := cmd.Flags().Bool("attached", false, "end when standard input does")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		if *attached {
+			go func() { // It ends with the process.
+				_, _ = io.Copy(io.Discard, os.Stdin)
+				cancel()
+			}()
+		}
+		return floor.Echo(ctx, *listen, cmd.OutOrStdout())
+	}
+	return cmd
+}
+
+// DialFloor has the runs time round trips to the echoes of --floor. If there are
+// none, it starts one on this machine with the given command line, if any, of an EchoCommand.
+func (r *Runner) DialFloor(echo ...string) (stop func(), err error) {
+	addresses, end := r.Floor, func() {}
+	if len(addresses) == 0 && len(echo) == 0 {
+		return end, nil
+	}
+	if len(addresses) == 0 {
+		addresses = make([]string, 1)
+		addresses[0], end, err = floor.Spawn(append(echo, "--attached")...)
+		if err != nil {
+			return nil, err
+		}
+	}
+	prober, err := floor.Dial(addresses)
+	if err != nil {
+		end()
+		return nil, err
+	}
+	r.roundTrip = prober.RoundTrip
+	return func() { prober.Close(); end() }, nil
+}

@@ -1,0 +1,87 @@
+# Hostile clients
+
+**In short.** Every call is charged to an account, and an account may hold three times what is still free: of connections, of memory, and of a shard's places.
+What takes time and holds nothing goes through a leaky bucket for each account. Under eight attacks no lookup of a bystander failed, and no node of 512 MiB took more than 310.
+Our goal was that the bystander's p99 at most doubles. **Under large pages it does not hold** (0.7 to 5.4 ms), and under abandoned large queries it was just missed.
+
+## The problem
+
+A node had a dozen limits, each a count, and each with a test. Nobody had multiplied them: 4,096 streams of 8 MiB, 128 checks of 400 KB, 4,096 shards by 4,096.
+And each was for a connection or for the whole node, so one caller could reach it for everybody. From outside, a stranger took a 512 MiB node to 2 GiB in 4 s,
+100 `full` queries took it to 4 GB, and 35 abandoned queries shut its HTTP port for a minute.
+
+## Sharing
+
+| Option | |
+|---|---|
+| A fixed part for each key | One application with one key is the usual case, and would get a fraction of its node. Not built. |
+| Quotas that the operator sets | They are wrong until the first incident. Not built. |
+| Fair queues on the lanes | They would bound latency too, but cost every lookup, and bound no memory. Not built. |
+| **A threshold that follows what is free** (`quota`) | One comparison, no state for an idle account, and the same for all three resources. One account gets 3/4, and two greedy ones 3/7 each. Kept. It replaced six limits. |
+
+A lane that sheds load also spares an account that holds under a quarter of the mean.
+
+**Memory is reserved when its size is known, and before it is used.** A framed message is screened by its length, and skipped if there is no room. gRPC's `RecvMsg` buffers a whole message before
+it tells the size, so we read the five bytes of the header from the stream under it. That interface is not promised; the other way was to parse HTTP/2 a second time. A stream's window went from 16 MiB to 64 KiB.
+A reply is charged until the kernel has it. Calls by HTTP or plain gRPC go through the node's own client, so each names its account, and a hang-up becomes a `cancel`.
+We first charged a large reply both to its caller and to that shared connection. A test showed that a greedy caller then used up the connection's share along with its own.
+
+**A page does not know how large its records are.** It reserves 2 KB for each row that it checks, and a source that has more says so instead of sending it. The page then begins again with fewer rows in a round.
+So records of over 2 KB cost a round trip more. An estimate kept for the shard would spare that, but one merchant's large records would then slow every other's pages.
+
+## Strangers
+
+The old listeners stopped accepting when they were full, which is a lockout. Now a connection without credentials has 10 s and 128 KiB, and when there are too many, the oldest
+from the heaviest address goes. We thought of giving each a moment's grace first. But waiting for that fills the kernel's queue, in which nobody can be told apart.
+One address's handshakes take turns, so that they use one core. It is by address because a peer must not queue behind a flood.
+
+## Tokens
+
+Only a confirmed leader knows that an LSN has not been reached, and only for queries that came before it was asked. The index shard numbers its fetches for that: by the clock, a fetch and a query
+of the same instant have no order. Before, a fetch that fell short also paused its source for 20 ms, so a forged token delayed real ones. Now only an unconfirmed one does.
+
+## Shards
+
+Measured on one idle node with `--memory 512MiB --cores 2`:
+
+| Table's shards, index's | Peak memory, MiB | CPU | p99 of a get from another table | Now |
+|---|--:|--:|--:|---|
+| 4, none | 43 | 11% | 1.1 ms | |
+| 720, none | 223 | 12% | 5.2 | accepted |
+| 4,096, none | 3,750 | 21% | 1.9 | refused |
+| 300, 112 | 264 and 281 | 44 and 52% | 22 and 36 | accepted |
+| 512, 256 | 469 | 141% | 100 | refused |
+
+We had expected the pairs to be the trouble. But shards alone cost as their square too, since every replica keeps its table's list of them. The costs in `catalog/capacity.go` are fitted to these rows, roughly.
+The standard layout has to fit one node, so **an admin may still make a schema that slows a small cluster tenfold**. It cannot stop it.
+
+## What a bystander sees
+
+`go test ./test/hostile -run '^$' -bench . -benchtime 3x`: three nodes with TLS, and 1,000 logins and pages a second, for 9 s in calm and 9 s under attack, by turns.
+Each cell is the p99 in ms, calm and then attacked. Other work kept the machine's 32 cores at a load of 14 to 50, so the calm figures differ as much as some ratios. The first column is of 3 s each.
+
+| Attack | Shares and the bucket | With turns | **Final** | Peak MiB |
+|---|--:|--:|--:|--:|
+| Strangers send messages without end | 5.0, 4.6 | 2.1, 3.3 | 3.0, 2.4 | 176 |
+| Strangers hold 900 connections | 3.9, 261 | 1.0, 3.0 | 2.1, 2.2 | 181 |
+| A key sends messages without end | 3.1, 19 | 1.3, 3.1 | 2.1, 1.9 | 179 |
+| A key without rights sends costly messages | 4.0, 5.5 | 0.8, 1.9 | 1.1, 0.8 | 183 |
+| Forged tokens, as fast as they are read | 4.5, 21 | 0.7, 1.8 | 0.8, 0.8 | 180 |
+| Queries of 2 MB, abandoned | 5.6, 6.5 | 0.7, 4.0 | 1.8, **4.3** | 186 |
+| 100 readers of full pages of 400 KB records | 4.9, 236 | 0.6, 5.5 | 0.7, **5.4** | 308 |
+| An admin asks for 1,024 shards | 3.3, 4.1 | 1.5, 1.2 | 2.1, 1.5 | 177 |
+
+- **With turns:** handshakes take turns, and so do a shard's large pages (from 78 ms to 17, on a busier machine). Large pages are throttled while another key uses the node (from 236 to 78).
+  A session that has had to wait is read slowly for a while. The attackers also start a millisecond apart from then on, since they share a process with the bystander; we do not know how much of the 261 was that.
+- **Final:** 1,000 refusals a second instead of 5,000, and a large lookup waits before its work. Another run at that rate gave 1.0 and 2.9 for forged tokens.
+- A page of 2.4 MB takes milliseconds on each node that it passes, so a p99 near 1 ms leaves room for a few a second. We would not hold an honest reader to that.
+
+**The ordinary path** gained a few uncontended locks and allocations. With the standard mix at 10,000 a second the nodes took 247 and 263 µs for an operation before, and 250 and 262 after.
+Offered 80,000, three nodes of 256 MiB answered 56,000 to 65,000 before and 55,000 to 69,000 after, in five runs each.
+
+## What is left
+
+- A flood of valid, ordinary lookups is only shed. The bystander is not refused, but waits in the same lane.
+- Many keys, or many addresses, together leave little: 1/(3k+1) for k of them. A flood from the caller's own address can evict it in mid-handshake.
+- A cancel ends a query at its first shard. Calls that it has made to other buckets, a forwarded request and a coalesced page run to their deadlines, and stay charged.
+- A stream's unread input, up to its window of 64 KiB, and HTTP replies other than records and the catalog, are covered only by the flat charge for a call.

@@ -19,8 +19,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/console"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
@@ -97,7 +97,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.space.Disk,
 		Damage: slices.Concat(n.dataDir.Damage, engine.Damage()),
 		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
-		Checks: replica.CheckOptions{Interval: n.CheckInterval}, Memory: n.server.Memory,
+		Checks: consistency.Options{Interval: n.CheckInterval}, Memory: n.server.Memory,
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },

@@ -30,8 +30,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/checker"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 )
@@ -154,7 +154,7 @@ type settings struct {
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
-	checks replica.CheckOptions
+	checks consistency.Options
 	// With a short retention, results expire and tombstones are dropped while tries are held up.
 	retention     time.Duration
 	maxTombstones uint64
@@ -183,7 +183,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		maxTombstones:      oneOf[uint64](s, 0, 2),
 		upgrading:          s.chance(20),
 		succession:         s.chance(8),
-		checks:             replica.CheckOptions{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
+		checks:             consistency.Options{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 		grown:              s.chance(15),
 	}}
 	defer func() {

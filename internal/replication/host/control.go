@@ -110,7 +110,7 @@ func (c *control) tickMonitor() {
 	work := stats.Commands + stats.Rounds
 	fast := work-c.work >= busyWork && stats.LaneDelay < keepingUp
 	c.work = work
-	if stats.LaneDelay >= c.host.workers[0].admission.shedAfter {
+	if stats.LaneDelay >= c.host.cfg.ShedAfter {
 		c.monitor.NoteBacklog(c.Now())
 	}
 	c.monitor.SetFast(fast)

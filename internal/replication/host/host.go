@@ -9,7 +9,6 @@
 // Clock. A simulation calls Step instead of Run.
 //
 //	receive.go    from a socket to a lane
-//	admission.go  which of the clients' requests a lane refuses
 //	endpoint.go   a lane's envelopes, in and out
 //	worker.go     a lane of replicas
 //	control.go     the node's own lane
@@ -31,6 +30,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/replication/admission"
+	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -76,7 +77,7 @@ type Config struct {
 	Silence time.Duration
 	// ShedAfter is how long work may wait for a lane before writes are refused.
 	ShedAfter time.Duration
-	Checks    replica.CheckOptions
+	Checks    consistency.Options
 	// Memory, unless nil, is what clients' requests may hold.
 	Memory *quota.Pool
 	Log    *slog.Logger
@@ -117,6 +118,7 @@ type Host struct {
 func New(cfg Config) *Host {
 	h := &Host{}
 	cfg.Silence = cmp.Or(cfg.Silence, liveness.DefaultSilence)
+	cfg.ShedAfter = cmp.Or(cfg.ShedAfter, admission.DefaultShedAfter)
 	cfg.Seed = cmp.Or(cfg.Seed, rand.Uint64())
 	if cfg.Clock == nil {
 		cfg.Clock = realClock{time.Now()}
@@ -293,7 +295,7 @@ func (h *Host) Stats() Stats {
 		Elections: c.Elections.Load(), Entries: c.Entries.Load(), Commands: c.Commands.Load(), Rounds: c.Rounds.Load(),
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
-		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.CheckedBytes.Load(), Differences: c.Differences.Load(),
+		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.Checks.CheckedBytes.Load(), Differences: c.Checks.Differences.Load(),
 		Damage: c.Damage.Load(),
 	}
 	for _, w := range h.workers {

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -33,11 +35,10 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 		return
 	}
 	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
-		w.admission.open.Add(-1)
+		w.admission.Done()
 		respond(reply)
 	})
 	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
-	w.admission.open.Add(1)
 	serve := func() {
 		w.lane.Foreground()
 		if req.Forward {
@@ -51,6 +52,21 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 	} else {
 		w.lane.Post(serve)
 	}
+}
+
+func (w *worker) admit(req *wire.Request) *api.Error {
+	cfg := &w.host.cfg
+	arrival := admission.Arrival{Write: req.GetWrite() != nil, Backlog: w.lane.Backlog(), Light: func() bool {
+		return req.Account != 0 && cfg.Memory.Light(quota.Account(req.Account))
+	}}
+	if arrival.Write {
+		arrival.LogBacklog = int(cfg.Logs.Backlog())
+	}
+	admitted, chance := w.admission.Admit(arrival)
+	if admitted {
+		return nil
+	}
+	return shard.Overloaded(chance, "node %d is overloaded", cfg.Node)
 }
 
 // askFor asks a shard's leader in the place of a client that cannot reach it. The

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -17,7 +18,7 @@ const reportInterval = 2 * shard.TickInterval
 type worker struct {
 	*endpoint
 	replicas  *replica.Set
-	admission admission
+	admission *admission.Controller
 	status    atomic.Pointer[status]
 }
 
@@ -33,7 +34,7 @@ type status struct {
 func newWorker(h *Host) *worker {
 	w := &worker{}
 	w.status.Store(&status{})
-	w.admission.init(h.cfg.ShedAfter)
+	w.admission = admission.New(h.cfg.ShedAfter, h.cfg.Seed)
 	w.endpoint = newEndpoint(h, w)
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.control.firstRun, Incarnation: h.control.meta.Incarnation,
@@ -46,8 +47,8 @@ func newWorker(h *Host) *worker {
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
-		w.admission.tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
-		w.lane.HoldBackground(w.admission.refusing())
+		w.admission.Tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
+		w.lane.HoldBackground(w.admission.Refusing())
 		w.router.Tick()
 		w.replicas.Tick()
 	})

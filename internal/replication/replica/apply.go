@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -22,13 +23,13 @@ var appliedKey = []byte{0}
 
 func (r *replica) apply(m *raftpb.Message) {
 	for _, e := range m.Entries {
+		invariant.Check(e.GetIndex() == r.applied.Index+1 && e.GetTerm() >= r.applied.Term, "entries are applied in order, with no gap")
+		invariant.Check(e.GetIndex() <= r.log.LastIndex(), "a replica applies only what its own log has")
 		if r.set.Applying != nil {
 			r.set.Applying(r.shard, r.id, e)
 		}
 		if r.term != nil {
-			for _, tl := range r.term.tails {
-				tl.add(e)
-			}
+			r.term.snapshots.Applied(e)
 		}
 		if e.GetTerm() != r.applied.Term {
 			r.machine.Begin(e.GetTerm())
@@ -69,7 +70,7 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 		command, n := protowire.ConsumeBytes(data)
 		data = data[n:]
 		var result any
-		if len(command) > 0 && command[0] == hostCommand {
+		if len(command) > 0 && command[0] == checkCommand {
 			span = r.applyCheck(command[1:])
 		} else {
 			result = r.machine.Apply(command)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -149,6 +150,7 @@ func (t *term) releaseBarriers() {
 			return
 		}
 		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
+		invariant.Check(t.r.applied.Term == t.number, "a leader reads only once it has applied every earlier term")
 		first.done()
 	}
 }

@@ -125,7 +125,11 @@ func (r *replica) nameLastChange(refusal *wire.RaftMessage) {
 }
 
 func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
-	if r.leader == 0 && refusal.Commit > 0 && r.learnCommit(refusal.From, &wire.LogEnd{Term: refusal.LogTerm, Index: refusal.Commit}) {
+	if r.leader != 0 || refusal.Commit == 0 {
+		return
+	}
+	news := r.learnCommit(refusal.From, &wire.LogEnd{Term: refusal.LogTerm, Index: refusal.Commit})
+	if news {
 		r.leaderLost(stagger) // Raft now takes the sender for a leader.
 	}
 }
@@ -139,7 +143,7 @@ func (r *replica) learnCommit(from uint64, entry *wire.LogEnd) bool {
 	if err != nil || term != entry.Term || entry.Index <= status.GetCommit() || r.leader != leader {
 		return false
 	}
-	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: new(status.GetTerm()), Commit: &entry.Index})
+	r.step(committedThrough(from, status.GetTerm(), entry.Index))
 	return true
 }
 
@@ -223,18 +227,14 @@ func (r *replica) campaign() {
 	r.touch()
 }
 
-// stepDown makes a leader a follower in the same term. Raft does that when two
-// checks in a row find no active quorum, and the first check clears the marks.
+// stepDown makes a leader a follower in the same term.
 func (r *replica) stepDown() {
-	for range 2 {
-		r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-	}
+	r.step(quorumCheck())
+	r.step(quorumCheck())
 	if r.raft.BasicStatus().RaftState != raft.StateLeader {
 		r.endTerm()
 	}
 }
 
 // enterTerm makes this replica a follower in a later term, with no leader.
-func (r *replica) enterTerm(term uint64) {
-	r.step(&raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: new(raft.LocalAppendThread), Term: &term})
-}
+func (r *replica) enterTerm(term uint64) { r.step(laterTerm(term)) }

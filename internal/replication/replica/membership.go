@@ -10,16 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The catalog says where a shard's replicas should be, and the shard's leader
-// gets them there one step at a time: add a learner, promote it once it has
-// caught up, then remove the voter that is leaving. Each step logs the version
-// of the plan that it followed, so a later leader with an older copy of the
-// catalog cannot bring a removed replica back.
+// Package membership decides the steps of a move. This file carries them out through Raft, and reports how far they have got.
 
 const (
 	// A replica is caught up if it is within so many entries of the leader.
@@ -33,6 +30,14 @@ const (
 	unsealed = math.MaxUint64
 )
 
+// raftChanges has the library's name for each change.
+var raftChanges = []raftpb.ConfChangeType{
+	membership.None:       raftpb.ConfChangeUpdateNode,
+	membership.AddLearner: raftpb.ConfChangeAddLearnerNode,
+	membership.Promote:    raftpb.ConfChangeAddNode,
+	membership.Remove:     raftpb.ConfChangeRemoveNode,
+}
+
 func groupChange(e *raftpb.Entry) (*raftpb.ConfChange, *wire.GroupChange) {
 	cc, change := &raftpb.ConfChange{}, &wire.GroupChange{}
 	if err := proto.Unmarshal(e.Data, cc); err != nil {
@@ -44,20 +49,7 @@ func groupChange(e *raftpb.Entry) (*raftpb.ConfChange, *wire.GroupChange) {
 
 func (r *replica) applyGroupChange(e *raftpb.Entry) {
 	cc, change := groupChange(e)
-	without := func(members []*api.Member) []*api.Member {
-		return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return m.Replica == change.Member.Replica })
-	}
-	old := r.applied.Group
-	group := &wire.Group{Voters: without(old.Voters), Learners: without(old.Learners), Index: e.GetIndex(), PlacementVersion: change.PlacementVersion}
-	switch cc.GetType() {
-	case raftpb.ConfChangeAddNode:
-		group.Voters = append(group.Voters, change.Member)
-	case raftpb.ConfChangeAddLearnerNode:
-		group.Learners = append(group.Learners, change.Member)
-	case raftpb.ConfChangeRemoveNode:
-		group.Removed = memberOf(old.Voters, change.Member.Replica)
-	}
-	r.applied.Group = group
+	r.applied.Group = membership.After(r.applied.Group, membership.Change(slices.Index(raftChanges, cc.GetType())), change, e.GetIndex())
 	if !r.rejoin.IsGivenUp(change.Member.Replica) && len(r.voters()) > 0 {
 		r.raft.ApplyConfChange(cc)
 	}
@@ -96,40 +88,43 @@ func (r *replica) changeEntriesAfter(index uint64) (changes []*raftpb.Entry) {
 	return changes
 }
 
+func (t *term) membership() membership.Facts {
+	return membership.Facts{Shard: t.r.shard, Leader: t.r.id, Group: t.r.applied.Group, Plan: t.View().Shard(t.r.shard), Health: t}
+}
+
+// A term is its own membership.Health.
+
+func (t *term) GivenUp(id uint64) bool       { return t.r.rejoin.IsGivenUp(id) }
+func (t *term) WantsToLead(node uint32) bool { return !t.r.set.Peer(node).Stopping }
+
+func (t *term) CaughtUp(id uint64) bool {
+	f := t.follower(id)
+	return id == t.r.id || t.alive(id) && f.State == tracker.StateReplicate && f.Match > 0 && f.Match+caughtUpEntries >= t.r.applied.Index
+}
+
 // move takes the next step towards what the catalog wants, if there is one.
 func (t *term) move(now time.Duration) {
-	r := t.r
 	t.seal()
-	plan, group := t.View().Shard(r.shard), r.applied.Group
-	if r.set.stopping {
-		t.handOver(now, t.successor(plan))
+	facts := t.membership()
+	if t.r.set.stopping {
+		t.handOver(now, facts.Successor())
 	}
-	if plan == nil || plan.Version < group.PlacementVersion || t.changing || r.raft.BasicStatus().LeadTransferee != 0 {
+	if !facts.PlanIsCurrent() || t.changing || t.r.raft.BasicStatus().LeadTransferee != 0 {
 		return
 	}
-	for _, m := range plan.Members {
-		voter, learner := memberOf(group.Voters, m.Replica) != nil, memberOf(group.Learners, m.Replica) != nil
-		switch {
-		case !m.Leaving && !voter && !learner:
-			t.change(raftpb.ConfChangeAddLearnerNode, m, plan)
-		case !m.Leaving && learner && t.caughtUp(m.Replica):
-			t.change(raftpb.ConfChangeAddNode, m, plan)
-		case !m.Leaving, voter && !r.rejoin.IsGivenUp(m.Replica) && !t.canSpare(m, plan):
-			continue
-		case m.Replica == r.id:
-			t.handOver(now, t.successor(plan))
-			continue
-		case voter || learner || group.PlacementVersion < plan.Version:
-			// Removing one that was never added fences it for good.
-			t.change(raftpb.ConfChangeRemoveNode, m, plan)
-		default:
-			continue
+	switch change, m := facts.Next(); {
+	case change == membership.None:
+		// A new leader would have to begin a snapshot again.
+		if next := facts.Successor(); next != nil && next.Node == facts.Plan.PreferredLeader && t.settled(next.Node, now) && t.snapshots.Idle() {
+			t.handOver(now, next)
 		}
-		return
-	}
-	// A new leader would have to begin a snapshot again.
-	if next := t.successor(plan); next != nil && next.Node == plan.PreferredLeader && t.settled(next.Node, now) && len(t.transfers) == 0 {
-		t.handOver(now, next)
+	case m.Replica == t.r.id:
+		t.handOver(now, facts.Successor())
+	default:
+		context := wire.Encode(&wire.GroupChange{Member: m, PlacementVersion: facts.Plan.Version})
+		err := t.r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &raftChanges[change], NodeId: &m.Replica, Context: context})
+		t.changing = err == nil
+		t.r.touch()
 	}
 }
 
@@ -145,60 +140,15 @@ func (t *term) settled(node uint32, now time.Duration) bool {
 // also syncs that the change is committed. Until a majority has, a removed replica
 // must stay: if this leader were lost, the others would still need its vote.
 func (t *term) seal() {
-	if r := t.r; t.sealedAt == unsealed && r.raft.Propose(nil) == nil {
-		r.touch()
-		r.flush()
-		t.sealedAt = r.log.LastIndex()
+	if t.sealedAt != unsealed {
+		return
 	}
-}
-
-func (t *term) change(kind raftpb.ConfChangeType, m *api.Member, plan *api.Shard) {
-	context := wire.Encode(&wire.GroupChange{Member: m, PlacementVersion: plan.Version})
-	t.changing = t.r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &m.Replica, Context: context}) == nil
+	if err := t.r.raft.Propose(nil); err != nil {
+		return // A hand-over is under way.
+	}
 	t.r.touch()
-}
-
-func (t *term) caughtUp(id uint64) bool {
-	f := t.follower(id)
-	return id == t.r.id || t.alive(id) && f.State == tracker.StateReplicate && f.Match > 0 && f.Match+caughtUpEntries >= t.r.applied.Index
-}
-
-// canSpare reports whether enough voters, and a healthy majority of them, would be left without m.
-func (t *term) canSpare(m *api.Member, plan *api.Shard) bool {
-	staying, left, healthy := 0, 0, 0
-	for _, p := range plan.Members {
-		if !p.Leaving {
-			staying++
-		}
-	}
-	for _, v := range t.r.voters() {
-		if v.Replica != m.Replica {
-			left++
-			if t.caughtUp(v.Replica) {
-				healthy++
-			} else if t.caughtUp(m.Replica) && memberOf(plan.Members, v.Replica).GetLeaving() {
-				return false // Of two that are leaving, the sick one goes first.
-			}
-		}
-	}
-	least := plan.WantedReplicas()
-	if least == api.DefaultReplicas {
-		least = min(least, len(plan.Founders)) // The cluster may have no more nodes. One that is asked for five has them.
-	}
-	return left >= max(staying, least) && healthy > left/2
-}
-
-// successor returns the voter best fit to lead in this one's place, or nil.
-func (t *term) successor(plan *api.Shard) (best *api.Member) {
-	voters := t.r.applied.Group.Voters
-	for i := range voters {
-		v := voters[(i+int(t.r.shard))%len(voters)]
-		fit := v.Replica != t.r.id && t.caughtUp(v.Replica) && !t.r.set.Peer(v.Node).Stopping && !memberOf(plan.GetMembers(), v.Replica).GetLeaving()
-		if fit && (best == nil || v.Node == plan.GetPreferredLeader()) {
-			best = v
-		}
-	}
-	return best
+	t.r.flush()
+	t.sealedAt = t.r.log.LastIndex()
 }
 
 func (t *term) handOver(now time.Duration, to *api.Member) {
@@ -221,21 +171,15 @@ func (r *replica) report() *wire.Report {
 	}
 	report, group := &wire.Report{Shard: r.shard, Term: t.number, Consistency: r.applied.Consistency}, r.applied.Group
 	for _, v := range group.Voters {
-		if t.caughtUp(v.Replica) || t.alive(v.Replica) && t.Now() < t.follower(v.Replica).healthyUntil {
+		if t.CaughtUp(v.Replica) || t.alive(v.Replica) && t.Now() < t.follower(v.Replica).healthyUntil {
 			report.HealthyReplicas++
 		}
 	}
-	if plan := t.View().Shard(r.shard); plan != nil && plan.Version >= group.PlacementVersion && r.applied.Index >= t.sealedAt {
-		settled := len(group.Learners) == 0
-		for _, m := range plan.Members {
-			voter := memberOf(group.Voters, m.Replica) != nil
-			settled = settled && voter != m.Leaving
-			if m.Leaving && !voter && memberOf(group.Learners, m.Replica) == nil && group.PlacementVersion == plan.Version {
-				report.Removed = append(report.Removed, m.Replica)
-			}
-		}
-		if settled && (len(report.Removed) > 0 || len(plan.Members) == len(group.Voters)) {
-			report.SettledVersion = plan.Version
+	if facts := t.membership(); r.applied.Index >= t.sealedAt {
+		removed, settled := facts.Progress()
+		report.Removed = removed
+		if settled {
+			report.SettledVersion = facts.Plan.Version
 		}
 	}
 	for _, m := range t.View().Shard(r.shard).GetMembers() {

@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -65,8 +63,8 @@ func (r *replica) abdicate() {
 	if r.term == nil {
 		return
 	}
-	if next := r.term.successor(r.set.View().Shard(r.shard)); next != nil {
-		r.sendRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: &next.Replica, Term: &r.term.number})
+	if next := r.term.membership().Successor(); next != nil {
+		r.sendRaft(campaignNow(r.id, next.Replica, r.term.number))
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -118,7 +119,7 @@ func (found spaces) keep(id uint64) {
 func (found spaces) adopt(replica uint64) (latest *foundSpace) {
 	for _, f := range found {
 		group := f.applied.GetGroup()
-		listed := memberOf(group.GetVoters(), replica) != nil || memberOf(group.GetLearners(), replica) != nil
+		listed := membership.Find(group.GetVoters(), replica) != nil || membership.Find(group.GetLearners(), replica) != nil
 		if !f.kept && listed && f.applied.Index > 1 && (latest == nil || f.applied.Index > latest.applied.Index) {
 			latest = f
 		}

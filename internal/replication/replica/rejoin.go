@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -84,7 +85,7 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 	r.flush() // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
 	unapplied := status.GetCommit() - r.applied.Index
-	voter := memberOf(r.applied.Group.Voters, r.id) != nil
+	voter := membership.Find(r.applied.Group.Voters, r.id) != nil
 	if unapplied > maxUnapplied || unapplied > 0 && (r.rejoin.Phase() == rejoin.Recovering || !voter) {
 		return // It is still replaying its log, which may make it a voter. It will be asked again.
 	}
@@ -226,8 +227,8 @@ func (r *replica) giveUp(lost func(*api.Member) bool) {
 func (r *replica) vectorChanged(before rejoin.Phase, fenced []uint64) {
 	r.storeRejoin()
 	r.showTerm()
-	if r.incoming != nil && (!r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.from)) {
-		r.abandonIncoming()
+	if !r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.From()) {
+		r.incoming.Abandon()
 	}
 	switch phase := r.rejoin.Phase(); {
 	case phase == rejoin.Recovering:

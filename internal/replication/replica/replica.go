@@ -8,7 +8,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -41,13 +44,14 @@ type replica struct {
 	election
 	requests
 	following
-	incoming *incoming
-	hashing  *hashing
+	incoming *snapshot.Receiver
+	hasher   *consistency.Hasher
 	mendAt   time.Duration
 }
 
 func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
+	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots), consistency.NewHasher(&s.checks)
 	r.load()
 	r.align()
 	r.resume()
@@ -72,11 +76,11 @@ func (r *replica) load() {
 	r.save()
 }
 
-func (r *replica) startRaft() {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        r.id,
-		Storage:                   storage{r},
-		Applied:                   r.applied.Index,
+func raftConfig(id, applied uint64, log raft.Storage, logger raft.Logger) *raft.Config {
+	return &raft.Config{
+		ID:                        id,
+		Storage:                   log,
+		Applied:                   applied,
 		HeartbeatTick:             1,
 		ElectionTick:              10, // Only leaders tick, so this only times out hand-overs.
 		PreVote:                   true,
@@ -87,8 +91,12 @@ func (r *replica) startRaft() {
 		MaxCommittedSizePerReady:  1 << 20,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          512 << 10, // A node that returns is sent this for each of its shards at once.
-		Logger:                    raftLogger{r},
-	})
+		Logger:                    logger,
+	}
+}
+
+func (r *replica) startRaft() {
+	node, err := raft.NewRawNode(raftConfig(r.id, r.applied.Index, storage{r}, raftLogger{r}))
 	if err != nil {
 		r.set.Fatal(err)
 	}
@@ -103,8 +111,8 @@ func (r *replica) close() {
 	r.showTerm()
 	r.endTerm()
 	r.dismissAll()
-	r.abandonIncoming()
-	r.endHashing()
+	r.incoming.Abandon()
+	r.hasher.End()
 	r.space.Close()
 }
 
@@ -145,7 +153,7 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 		r.receiveChecksum(from, body.Checksum)
 	case *wire.Envelope_SnapshotAck:
 		if r.term != nil {
-			r.term.chunkAcked(body.SnapshotAck)
+			r.term.snapshots.Acked(body.SnapshotAck)
 		}
 	case *wire.Envelope_RejoinQuery:
 		r.answerRejoin(from, body.RejoinQuery)
@@ -163,8 +171,8 @@ func (r *replica) receive(from uint32, e *wire.Envelope) {
 func (r *replica) tick() {
 	now := r.set.Lane.Now()
 	r.expireRequests(now)
-	r.tickIncoming(now)
-	r.tickHashing(now)
+	r.incoming.Tick(now)
+	r.hasher.Tick(now)
 	r.tickMend(now)
 	r.tickRejoin(now)
 	r.releaseCaughtUp()
@@ -220,13 +228,13 @@ func (r *replica) after(d time.Duration, f func()) {
 
 // member returns a replica of this shard, by the log's group or else by the catalog.
 func (r *replica) member(id uint64) *api.Member {
-	if m := memberOf(r.applied.Group.Voters, id); m != nil {
+	if m := membership.Find(r.applied.Group.Voters, id); m != nil {
 		return m
 	}
-	if m := memberOf(r.applied.Group.Learners, id); m != nil {
+	if m := membership.Find(r.applied.Group.Learners, id); m != nil {
 		return m
 	}
-	return memberOf(r.set.View().Shard(r.shard).GetMembers(), id)
+	return membership.Find(r.set.View().Shard(r.shard).GetMembers(), id)
 }
 
 func (r *replica) send(node uint32, e *wire.Envelope) {

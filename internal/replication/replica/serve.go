@@ -79,7 +79,7 @@ func (r *replica) serve(req *shard.Request) {
 func (t *term) serve(req *shard.Request) {
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
-		t.checks.requests = append(t.checks.requests, req)
+		t.checker.Serve(req)
 	case *wire.Request_AskIndex:
 		t.tellIndex(req)
 	default:

@@ -4,26 +4,24 @@
 // has synced it, that a Leader starts only after every earlier term is applied,
 // and that a replica which may have forgotten something cannot undo either.
 //
-//	set.go         the replicas of one lane
-//	replica.go     opening, and driving Raft
-//	storage.go     the log as Raft sees it, and the messages that wait for its sync
-//	apply.go       applying entries, and saving what they led to
-//	message.go     Raft's messages on the wire
-//	election.go    when to campaign and to send heartbeats; idle shards are silent
-//	rejoin.go      carrying out the restart rule
-//	term.go        leading: proposals, and how the followers are doing
-//	barrier.go     making sure that a leader still leads, for reads
-//	follow.go      reads on a follower
-//	serve.go       requests, their deadlines, and who answers them
-//	prefetch.go    keeping reads that go to the disk off the lane
-//	snapshot.go    streaming a shard's state to a replica that is far behind
-//	consistency.go finding a replica whose state differs from the others'
-//	checksum.go    hashing a span of the state for that
-//	recover.go     pairing the logs and the states that a start finds
-//	damage.go      what a replica does about entries or state that its disk has lost
-//	rebuild.go     giving up a state that cannot be trusted
-//	tail.go        keeping the entries that follow a snapshot, until that replica has them
-//	membership.go  moving replicas and leadership to where the catalog wants them
+// The rules that can be decided apart from Raft have packages of their own: rejoin, membership,
+// snapshot and consistency. A file of the same name here joins each of them to Raft.
+//
+//	set.go       the replicas of one lane
+//	replica.go   opening, and driving Raft
+//	storage.go   the log as Raft sees it, and the messages that wait for its sync
+//	apply.go     applying entries, and saving what they led to
+//	message.go   Raft's messages on the wire
+//	forged.go    the messages that Raft is given although no peer sent them
+//	election.go  when to campaign; idle shards are silent
+//	term.go      leading: proposals, heartbeats, and how the followers are doing
+//	barrier.go   making sure that a leader still leads, for reads
+//	follow.go    reads on a follower
+//	serve.go     requests, their deadlines, and who answers them
+//	prefetch.go  keeping reads that go to the disk off the lane
+//	recover.go   pairing the logs and the states that a start finds
+//	damage.go    what a replica does about entries or state that its disk has lost
+//	rebuild.go   giving up a state that cannot be trusted
 package replica
 
 import (
@@ -37,7 +35,10 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -71,7 +72,7 @@ type Site struct {
 	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
-	Checks     CheckOptions
+	Checks     consistency.Options
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
 	// Superseded says that the process at an address has recovered from a copy of this node's disk.
@@ -85,8 +86,7 @@ type Counters struct {
 	Elections, Entries, Commands, Rounds, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds atomic.Uint64
-	// Differences counts the consistency checks in which a leader found one.
-	CheckedBytes, Differences atomic.Uint64
+	Checks   consistency.Counters
 	// Damage counts the times that a replica found something missing from its disk.
 	Damage atomic.Uint64
 }
@@ -101,9 +101,9 @@ type Set struct {
 	dirty         []*replica
 	wantingRounds []*term
 	afterSync     []func()
-	transfers     int // snapshots being sent
+	snapshots     snapshot.Site
 	prefetcher    prefetcher
-	checkTurn     checkTurn
+	checks        consistency.Site
 	stopping      bool
 	scratch       outgoing
 	lent          lent
@@ -111,7 +111,15 @@ type Set struct {
 }
 
 // NewSet makes an empty set.
-func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*replica{}} }
+func NewSet(site Site) *Set {
+	s := &Set{Site: site, byShard: map[uint32]*replica{}}
+	s.snapshots = snapshot.Site{
+		Lane: s.Lane, Engine: s.Engine, ChunkBytes: s.ChunkBytes, PositionKey: appliedKey,
+		NewSpace: s.newSpace, DropSpace: s.dropAfterSync, HasRoom: s.roomForSnapshot,
+	}
+	s.checks = consistency.Site{Options: s.Checks, Lane: s.Lane, Counters: &s.Counters.Checks}
+	return s
+}
 
 // Prune removes the replicas that a view no longer lists. The view must be on
 // disk. Otherwise a restart could bring one back, empty, to answer a recovering
@@ -119,7 +127,7 @@ func NewSet(site Site) *Set { return &Set{Site: site, byShard: map[uint32]*repli
 func (s *Set) Prune(saved *topology.View) {
 	for _, r := range slices.Clone(s.replicas) {
 		// The saved view can be older than the one that created the replica.
-		if memberOf(saved.Shard(r.shard).GetMembers(), r.id) == nil && saved.Version > r.meta.BornVersion {
+		if membership.Find(saved.Shard(r.shard).GetMembers(), r.id) == nil && saved.Version > r.meta.BornVersion {
 			s.remove(r)
 		}
 	}
@@ -140,7 +148,7 @@ func (s *Set) Fill(mine func(shard uint32) bool) {
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	log := s.Logs.Create(m.Replica)
 	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
-	if memberOf(sh.Founders, m.Replica) != nil {
+	if membership.Find(sh.Founders, m.Replica) != nil {
 		// Founders start after entry 1, so whoever joins later needs a snapshot
 		// and learns the group from it.
 		meta.Founders = &wire.Group{Voters: sh.Founders, Index: 1}
@@ -211,7 +219,7 @@ func (s *Set) HeedGiveUps() {
 	for _, r := range s.replicas {
 		members := s.View().Shard(r.shard).GetMembers()
 		if slices.ContainsFunc(members, (*api.Member).GetGivenUp) {
-			r.giveUp(func(m *api.Member) bool { return memberOf(members, m.Replica).GetGivenUp() })
+			r.giveUp(func(m *api.Member) bool { return membership.Find(members, m.Replica).GetGivenUp() })
 		}
 	}
 }
@@ -319,13 +327,4 @@ func (s *Set) Close() {
 		r.close()
 	}
 	s.Logs.Submit(nil)
-}
-
-func memberOf(members []*api.Member, id uint64) *api.Member {
-	for _, m := range members {
-		if m.Replica == id {
-			return m
-		}
-	}
-	return nil
 }

@@ -8,7 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 )
 
 // store writes to the log, and holds back the messages that depend on it.
@@ -18,11 +20,14 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	}
 	if m.Term != nil {
 		before, _, _ := r.log.HardState()
-		if r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit()); m.GetTerm() != before {
+		invariant.Check(m.GetTerm() >= before, "a replica's term never goes back")
+		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+		if m.GetTerm() != before {
 			r.showTerm()
 		}
 	}
 	if len(m.Entries) > 0 {
+		invariant.Check(m.Entries[0].GetIndex() > r.applied.Index, "an applied entry is never overwritten")
 		r.log.Append(m.Entries)
 	}
 	if r.rejoin.Phase() == rejoin.CatchingUp {
@@ -66,7 +71,7 @@ func (r *replica) deliver(messages []*raftpb.Message) {
 	}
 }
 
-// storage shows a replica's log, with its tails, and its state to Raft.
+// storage shows a replica's log, with its catch-up logs, and its state to Raft.
 type storage struct{ *replica }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -77,8 +82,8 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	if tl := s.longestTail(); tl != nil && lo > tl.base && lo < s.log.FirstIndex() {
-		return tl.entries(lo, min(hi, s.log.FirstIndex()), maxSize), nil
+	if kept := s.catchUpLog(); kept != nil && lo > kept.Base() && lo < s.log.FirstIndex() {
+		return kept.Entries(lo, min(hi, s.log.FirstIndex()), maxSize), nil
 	}
 	entries, err := s.log.Entries(lo, hi, maxSize)
 	if errors.Is(err, raftlog.ErrCorrupt) && lo <= s.applied.Index && s.term != nil {
@@ -93,15 +98,15 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 }
 
 func (s storage) Term(i uint64) (uint64, error) {
-	if tl := s.longestTail(); tl != nil && i >= tl.base && i+1 < s.log.FirstIndex() {
-		return tl.term(i), nil
+	if kept := s.catchUpLog(); kept != nil && i >= kept.Base() && i+1 < s.log.FirstIndex() {
+		return kept.Term(i), nil
 	}
 	return s.log.Term(i)
 }
 
 func (s storage) FirstIndex() (uint64, error) {
-	if tl := s.longestTail(); tl != nil {
-		return tl.base + 1, nil
+	if kept := s.catchUpLog(); kept != nil {
+		return kept.Base() + 1, nil
 	}
 	return s.log.FirstIndex(), nil
 }
@@ -110,8 +115,16 @@ func (s storage) LastIndex() (uint64, error) { return s.log.LastIndex(), nil }
 
 // Snapshot only tells Raft that one can be had. sendSnapshot makes it.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	if s.set.transfers >= maxTransfers {
+	if s.set.snapshots.Busy() {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return s.describe(s.applied), nil
+}
+
+// catchUpLog returns the one that reaches back before the node's log, if any does.
+func (s storage) catchUpLog() *snapshot.CatchUpLog {
+	if s.term == nil {
+		return nil
+	}
+	return s.term.snapshots.LongestLog()
 }

@@ -9,7 +9,10 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -47,10 +50,9 @@ type term struct {
 	heldAcks []*wire.RaftMessage
 
 	rounds    rounds
-	checks    checks
 	followers map[uint64]*follower
-	transfers []*transfer
-	tails     []*tail
+	snapshots *snapshot.Sender
+	checker   *consistency.Checker
 	jobs      []*func() // finishes the background jobs that are running
 
 	heartbeatAt time.Duration
@@ -69,10 +71,12 @@ type follower struct {
 }
 
 func (r *replica) beginTerm() {
+	invariant.Check(r.normal(), "a replica that may have forgotten something does not lead")
 	now := r.set.Lane.Now()
 	t := &term{number: r.raft.BasicStatus().GetTerm(), followers: map[uint64]*follower{}, majorityAt: now, heartbeatAt: now}
 	t.env = env{r, func() bool { return r.term == t }}
-	t.checks = checks{notBefore: now + r.set.Checks.delay(), spanBytes: minSpanBytes}
+	t.snapshots = snapshot.NewSender(&r.set.snapshots, t)
+	t.checker = consistency.NewChecker(&r.set.checks, r.shard, t)
 	r.term = t
 	r.set.Counters.Elections.Add(1)
 }
@@ -83,12 +87,7 @@ func (r *replica) endTerm() {
 		return
 	}
 	r.term = nil
-	for _, tr := range slices.Clone(t.transfers) {
-		t.endTransfer(tr)
-	}
-	for _, tl := range slices.Clone(t.tails) {
-		t.endTail(tl)
-	}
+	t.snapshots.Close()
 	for _, finish := range t.jobs {
 		(*finish)()
 	}
@@ -124,7 +123,7 @@ func (t *term) Background(job func(finish func())) {
 
 func (t *term) flush() {
 	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight || len(t.batches) > 1) {
-		if t.r.propose(t.batches[0]) != nil {
+		if err := t.r.propose(t.batches[0]); err != nil {
 			return // A hand-over is under way. If it fails, a later flush goes on.
 		}
 		t.entriesInFlight++
@@ -227,7 +226,7 @@ func (t *term) tick(now time.Duration) {
 			}
 		}
 		f.Progress, f.stalled = p, p.Match < last
-		if t.caughtUp(id) {
+		if t.CaughtUp(id) {
 			f.healthyUntil = now + healthyFor
 		}
 	})
@@ -246,11 +245,10 @@ func (t *term) tick(now time.Duration) {
 		r.touch()
 		r.flush()
 	}
-	t.tickTransfers(now) // The term's first commit may itself wait for one.
-	t.tickTails(now)
+	t.snapshots.Tick(now) // The term's first commit may itself wait for one.
 	if t.leader != nil && t.current() {
 		t.tickRounds(now)
-		t.tickChecks(now)
+		t.checker.Tick(now)
 		t.move(now)
 		t.leader.Tick()
 	}

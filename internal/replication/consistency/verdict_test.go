@@ -1,4 +1,4 @@
-package replica
+package consistency
 
 import (
 	"slices"
@@ -62,7 +62,7 @@ func TestACheckEndsOnlyOnceAllVotersHaveAgreedOnEverySpan(t *testing.T) {
 	} {
 		verdict := judged(3, step.sums)
 		verdict.From, verdict.Result.Cursor, verdict.At = []byte(step.from), []byte(step.next), int64(i)
-		record(applied, verdict)
+		Record(applied, verdict)
 		if string(applied.CheckCursor) != step.cursor || applied.Consistency.CheckedAt != step.checkedAt {
 			t.Fatalf("after step %d: %v", i, applied)
 		}

@@ -1,0 +1,175 @@
+// Package admission decides which of the clients' requests a lane refuses.
+//
+// A lane that stays behind gives its clients a quota: so many requests a tick. Lookups draw on it
+// first, writes get the rest, and backfills wait. The quota follows what the lane can do, not what
+// it is offered, so refusals end as soon as the load falls. A refusal costs next to nothing.
+// Work from peers was admitted elsewhere, and is never refused.
+package admission
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+const (
+	// DefaultShedAfter is how long work may wait for a lane before writes are refused.
+	DefaultShedAfter = 8 * time.Millisecond
+	// A lookup waits at every hop, so while there are lookups the delay is steered to a fraction
+	// of that. Without any it may be as many times more: a bulk load makes its own queue, and limits it too.
+	leeway = 4
+	// A hiccup is not overload: a quota is set after so many ticks in a row at
+	// the full delay, or after more of them at less.
+	overloadTicks = 4
+	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
+	cut, maxCuts = 0.04, 4
+	growth       = 0.02
+	// It is lifted once it is so many times what is offered.
+	ample = 1.25
+	// Between ticks, no more than so many times the quota may queue for the lane.
+	writesQueued, lookupsQueued = 1, 4
+
+	// So few clients are never refused, however slow the lane: they are not the
+	// cause, and turning them away would not help. For lookups it is lookupsQueued times as many.
+	fewOpen = 64
+
+	// Beyond these everything is refused, and all writes.
+	maxBacklog    = 1 << 15
+	maxLogBacklog = 64 << 20
+
+	// Shares are in thousandths.
+	whole = 1000
+)
+
+// Controller is one lane's judgement of its load. The atomic fields are used off the lane.
+type Controller struct {
+	seed      uint64
+	shedAfter time.Duration
+	// overdue counts the ticks in a row that were behind, each by its share of shedAfter.
+	overdue float64
+	// helpless counts those beyond the leeway although no write was taken.
+	helpless float64
+	quota    float64 // infinite while the lane keeps up
+	tickedAt time.Duration
+
+	lookups, writes demand
+	open            atomic.Int32 // clients' requests that are not yet answered
+	drawn           atomic.Uint64
+}
+
+// New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
+func New(shedAfter time.Duration, seed uint64) *Controller {
+	c := &Controller{shedAfter: shedAfter, seed: seed, quota: math.Inf(1)}
+	c.Tick(0, 0)
+	return c
+}
+
+// demand is the requests of one kind.
+type demand struct {
+	arrived atomic.Int32 // since the last tick
+	refused atomic.Int32 // the share that is to be
+	backlog atomic.Int32 // of the lane, at which all are
+	offered float64      // in a tick, lately
+}
+
+func (d *demand) measure(ticks float64) {
+	d.offered += (float64(d.arrived.Swap(0))/ticks - d.offered) / 2
+}
+
+func (d *demand) allow(quota, backlog float64) {
+	d.backlog.Store(int32(min(max(backlog, 4*fewOpen), maxBacklog)))
+	d.refused.Store(int32(whole * min(max(d.offered-quota, 0)/max(d.offered, 1), 1)))
+}
+
+// Tick takes how long work has waited for the lane since the last.
+func (c *Controller) Tick(now, delay time.Duration) {
+	ticks := max(float64(now-c.tickedAt)/float64(shard.TickInterval), 0.5)
+	c.tickedAt = now
+	c.lookups.measure(ticks)
+	c.writes.measure(ticks)
+	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
+	if c.lookups.offered >= 1 {
+		target = c.shedAfter / leeway
+	}
+	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
+	ticks = min(ticks, overloadTicks/2)
+	c.overdue += ticks * min(float64(delay)/float64(c.shedAfter), 1)
+	if delay < target {
+		c.overdue = 0
+	}
+	c.helpless += ticks
+	if delay < c.shedAfter*leeway || c.writes.offered >= 1 && c.writes.refused.Load() < whole {
+		c.helpless = 0
+	}
+
+	shedsLookups := c.lookups.refused.Load() > 0
+	switch {
+	case math.IsInf(c.quota, 1) && c.overdue < overloadTicks:
+	case delay < target, delay < c.shedAfter*leeway && shedsLookups:
+		c.quota += c.quota*growth + 1
+		if c.quota >= ample*offered {
+			c.quota = math.Inf(1)
+		}
+	default:
+		c.quota = min(c.quota, offered) * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+	}
+	// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
+	if c.helpless < overloadTicks && !shedsLookups {
+		c.quota = max(c.quota, c.lookups.offered)
+	}
+	c.quota = max(c.quota, c.lookups.offered/10)
+	c.lookups.allow(c.quota, lookupsQueued*c.quota)
+	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
+}
+
+// Refusing reports whether any writes are being refused.
+func (c *Controller) Refusing() bool { return c.writes.refused.Load() > 0 && c.open.Load() > fewOpen }
+
+// Arrival is a client's request, and the queues that it meets.
+type Arrival struct {
+	Write bool
+	// Backlog is the work that waits for the lane, and LogBacklog the bytes that wait for the disk.
+	Backlog, LogBacklog int
+	// Light reports whether the load is another account's doing. It is asked only before a refusal.
+	Light func() bool
+}
+
+// Admit decides whether to take a request, which must then be passed to Done. It runs off the lane.
+// A refusal comes with a source of chance, from which to tell the client when to try again.
+func (c *Controller) Admit(a Arrival) (admitted bool, chance *rand.Rand) {
+	if share := c.refusedShare(a); share > 0 {
+		chance = rand.New(rand.NewPCG(c.drawn.Add(1), c.seed))
+		if chance.IntN(whole) < share {
+			return false, chance
+		}
+	}
+	c.open.Add(1)
+	return true, nil
+}
+
+// Done says that a request which was admitted has been answered.
+func (c *Controller) Done() { c.open.Add(-1) }
+
+// Open returns how many requests are admitted and not yet answered.
+func (c *Controller) Open() int { return int(c.open.Load()) }
+
+func (c *Controller) refusedShare(a Arrival) int {
+	kind, few := &c.lookups, lookupsQueued*fewOpen
+	if a.Write {
+		kind, few = &c.writes, fewOpen
+	}
+	kind.arrived.Add(1)
+	share, queued := int(kind.refused.Load()), a.Backlog > int(kind.backlog.Load())
+	switch {
+	case a.Backlog > maxBacklog, a.Write && a.LogBacklog > maxLogBacklog:
+		return whole
+	case c.Open() <= few, share == 0 && !queued, a.Light():
+		return 0
+	case queued:
+		return whole
+	}
+	return share
+}

@@ -1,0 +1,46 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+var (
+	write  = &wire.Request{Op: &wire.Request_Write{Write: &api.WriteRequest{}}}
+	lookup = &wire.Request{Op: &wire.Request_Get{Get: &api.GetRequest{}}}
+)
+
+func TestAnAnsweredRequestIsNoLongerOpen(t *testing.T) {
+	s, answered := newSite(t), 0
+	for _, id := range []uint32{ownShard, ownShard + 1} {
+		s.Submit(id, lookup, nil, func(*wire.Reply) { answered++ })
+	}
+	s.now += defaultTimeout
+	s.settle()
+	if open := s.workers[0].admission.Open(); answered != 2 || open != 0 {
+		t.Errorf("%d answered, %d open", answered, open)
+	}
+}
+
+func TestAnOverloadedLaneRefusesOnlyTheAccountsThatLoadIt(t *testing.T) {
+	w := newSite(t).workers[0]
+	w.host.cfg.Memory = quota.NewPool(1 << 20)
+	for account, held := range map[quota.Account]int{1: 100_000, 2: 1000} {
+		new(w.host.cfg.Memory.For(account)).Grow(held)
+	}
+	for tick := range time.Duration(100) {
+		for range 100 {
+			_, _ = w.admit(lookup), w.admit(write)
+		}
+		w.admission.Tick((tick+1)*shard.TickInterval, time.Second)
+	}
+	heavy, light := w.admit(&wire.Request{Account: 1, Op: write.Op}), w.admit(&wire.Request{Account: 2, Op: write.Op})
+	if heavy.GetCode() != api.Error_OVERLOADED || heavy.RetryAfterMs == 0 || light != nil {
+		t.Errorf("the heavy account got %v, and the light one %v", heavy, light)
+	}
+}

@@ -1,0 +1,165 @@
+// Package membership decides how a shard's leader moves its replicas to where the catalog wants them.
+//
+// It goes one step at a time: add a learner, promote it once it has caught up, then remove the voter
+// that is leaving. Each step logs the version of the plan that it followed, so a later leader with an
+// older copy of the catalog cannot bring a removed replica back.
+//
+// It promises that no step leaves a shard with too few voters, or without a healthy majority of them.
+// It keeps nothing and does no I/O: package replica gives it the facts, and carries the steps out.
+package membership
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Health is what a leader knows of its shard's replicas.
+type Health interface {
+	CaughtUp(replica uint64) bool
+	// GivenUp replicas no longer count as voters.
+	GivenUp(replica uint64) bool
+	// WantsToLead is false of a node that is about to stop.
+	WantsToLead(node uint32) bool
+}
+
+// Facts are what a leader decides by.
+type Facts struct {
+	Shard  uint32
+	Leader uint64
+	// Group is the shard's members by its log, and Plan by the leader's copy of the catalog, which may lack it.
+	Group *wire.Group
+	Plan  *api.Shard
+	Health
+}
+
+// Change is a kind of step.
+type Change int
+
+// The changes, in the order in which a move makes them.
+const (
+	None Change = iota
+	AddLearner
+	Promote
+	Remove
+)
+
+// Next returns the change to make now. If the leader itself is to be removed, it must hand over instead.
+func (f Facts) Next() (Change, *api.Member) {
+	if !f.PlanIsCurrent() {
+		return None, nil
+	}
+	var self *api.Member
+	for _, m := range f.Plan.Members {
+		voter, learner := Find(f.Group.Voters, m.Replica) != nil, Find(f.Group.Learners, m.Replica) != nil
+		switch {
+		case !m.Leaving && !voter && !learner:
+			return AddLearner, m
+		case !m.Leaving && learner && f.CaughtUp(m.Replica):
+			return Promote, m
+		case !m.Leaving, voter && !f.GivenUp(m.Replica) && !f.canSpare(m):
+		case m.Replica == f.Leader:
+			self = m
+		case voter || learner || f.Group.PlacementVersion < f.Plan.Version:
+			return Remove, m // Removing one that was never added fences it for good.
+		}
+	}
+	if self != nil {
+		return Remove, self
+	}
+	return None, nil
+}
+
+// PlanIsCurrent reports whether the plan is at least as new as the last one that the log followed.
+func (f Facts) PlanIsCurrent() bool {
+	return f.Plan != nil && f.Plan.Version >= f.Group.PlacementVersion
+}
+
+// canSpare reports whether enough voters, and a healthy majority of them, would be left without m.
+func (f Facts) canSpare(m *api.Member) bool {
+	staying, left, healthy := 0, 0, 0
+	for _, p := range f.Plan.Members {
+		if !p.Leaving {
+			staying++
+		}
+	}
+	for _, v := range f.Group.Voters {
+		if v.Replica == m.Replica || f.GivenUp(v.Replica) {
+			continue
+		}
+		left++
+		if f.CaughtUp(v.Replica) {
+			healthy++
+		} else if f.CaughtUp(m.Replica) && Find(f.Plan.Members, v.Replica).GetLeaving() {
+			return false // Of two that are leaving, the sick one goes first.
+		}
+	}
+	least := f.Plan.WantedReplicas()
+	if least == api.DefaultReplicas {
+		least = min(least, len(f.Plan.Founders)) // The cluster may have no more nodes. One that is asked for five has them.
+	}
+	return left >= max(staying, least) && healthy > left/2
+}
+
+// Successor returns the voter best fit to lead in the leader's place, or nil. That is the
+// preferred leader if it is fit. The rest rotate by shard, to share out a node's load.
+func (f Facts) Successor() (best *api.Member) {
+	voters := f.Group.Voters
+	for i := range voters {
+		v := voters[(i+int(f.Shard))%len(voters)]
+		fit := v.Replica != f.Leader && f.CaughtUp(v.Replica) && f.WantsToLead(v.Node) && !Find(f.Plan.GetMembers(), v.Replica).GetLeaving()
+		if fit && (best == nil || v.Node == f.Plan.GetPreferredLeader()) {
+			best = v
+		}
+	}
+	return best
+}
+
+// Progress returns the leaving replicas that are out of the group for good, and whether the whole plan is carried out.
+func (f Facts) Progress() (removed []uint64, settled bool) {
+	if !f.PlanIsCurrent() {
+		return nil, false
+	}
+	settled = len(f.Group.Learners) == 0
+	for _, m := range f.Plan.Members {
+		voter := Find(f.Group.Voters, m.Replica) != nil
+		settled = settled && voter != m.Leaving
+		if m.Leaving && !voter && Find(f.Group.Learners, m.Replica) == nil && f.Group.PlacementVersion == f.Plan.Version {
+			removed = append(removed, m.Replica)
+		}
+	}
+	return removed, settled && (len(removed) > 0 || len(f.Plan.Members) == len(f.Group.Voters))
+}
+
+// After returns the group that a change, logged at an index, makes of another.
+func After(old *wire.Group, change Change, logged *wire.GroupChange, index uint64) *wire.Group {
+	m := logged.Member
+	group := &wire.Group{Voters: without(old.Voters, m), Learners: without(old.Learners, m), Index: index, PlacementVersion: logged.PlacementVersion}
+	switch change {
+	case AddLearner:
+		group.Learners = append(group.Learners, m)
+	case Promote:
+		group.Voters = append(group.Voters, m)
+	case Remove:
+		group.Removed = Find(old.Voters, m.Replica)
+	}
+	return group
+}
+
+func without(members []*api.Member, gone *api.Member) (rest []*api.Member) {
+	for _, m := range members {
+		if m.Replica != gone.Replica {
+			rest = append(rest, m)
+		}
+	}
+	return rest
+}
+
+// Find returns the member that is a replica, or nil.
+func Find(members []*api.Member, replica uint64) *api.Member {
+	for _, m := range members {
+		if m.Replica == replica {
+			return m
+		}
+	}
+	return nil
+}

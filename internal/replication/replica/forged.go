@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The Raft library has no call for some things that a replica must do, so it is given messages that no peer
+// sent. All of them are made here. Each has a test that fails if a new version of the library takes it differently.
+
+// quorumCheck makes a leader a follower in the same term, if it is stepped twice in a row. The first
+// check clears the marks of which followers were heard, and the second then finds no majority.
+func quorumCheck() *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}
+}
+
+// laterTerm makes any replica a follower in that term, with no leader and no vote.
+func laterTerm(term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: new(raft.LocalAppendThread), Term: &term}
+}
+
+// committedThrough raises the commit index of a replica whose log has that entry. It also
+// makes Raft take the sender for the leader, since only a leader may say this.
+func committedThrough(from, term, index uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: &term, Commit: &index}
+}
+
+// snapshotArrived offers a snapshot whose data came outside Raft. Raft asks for it to be installed only if it is news.
+func snapshotArrived(from, term uint64, snapshot *raftpb.Snapshot) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &from, Term: &term, Snapshot: snapshot}
+}
+
+// campaignNow makes a follower ask for votes at once, with no pre-vote, as at the end of a hand-over.
+func campaignNow(from, to, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &from, To: &to, Term: &term}
+}

@@ -141,7 +141,8 @@ func chunk(b []byte, tag byte) (body, rest []byte, ok bool) {
 	if size >= 0x80 {
 		size, n = varint(b[1:])
 	}
-	if b = b[1+n:]; n == 0 || size > uint64(len(b)) {
+	b = b[1+n:]
+	if n == 0 || size > uint64(len(b)) {
 		return nil, nil, false
 	}
 	return b[:size:size], b[size:], true

@@ -76,7 +76,8 @@ func (p parser) fields(doc Doc) (Doc, error) {
 		if err != nil {
 			return nil, inField([]byte(name), p.StackDepth(), err)
 		}
-		if doc = doc.With(name, v); len(doc) > maxParsedBytes {
+		doc = doc.With(name, v)
+		if len(doc) > maxParsedBytes {
 			return nil, errTooLarge
 		}
 	}
@@ -90,7 +91,8 @@ func (p parser) items() (Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		if list = appendChunk(list, tagItem, []byte(v)); len(list) > MaxBytes {
+		list = appendChunk(list, tagItem, []byte(v))
+		if len(list) > MaxBytes {
 			return nil, errTooLarge
 		}
 	}

@@ -41,7 +41,8 @@ func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
 			return err
 		}
 		var ok bool
-		if *into, ok = convert(v); !ok && v.Kind() != KindNull {
+		*into, ok = convert(v)
+		if !ok && v.Kind() != KindNull {
 			return errors.New("the field holds " + v.Kind().String())
 		}
 		return nil

@@ -45,7 +45,8 @@ func Parse(text []byte) (Number, error) {
 	}
 	var fraction []byte
 	if rest, ok := cut(text, "."); ok {
-		if fraction, text = cutDigits(rest); len(fraction) == 0 {
+		fraction, text = cutDigits(rest)
+		if len(fraction) == 0 {
 			return Number{}, errSyntax
 		}
 	}
@@ -91,7 +92,8 @@ func parseExponent(text []byte) (exponent int, ok bool) {
 	if len(text) == 0 {
 		return 0, true
 	}
-	if text, ok = cut(text, "eE"); !ok {
+	text, ok = cut(text, "eE")
+	if !ok {
 		return 0, false
 	}
 	_, negative := cut(text, "-")

@@ -104,7 +104,8 @@ func decodeNumber(key []byte) record.Value {
 		e, pairs = int(binary.BigEndian.Uint16(pairs))-bias, pairs[2:]
 	}
 	for _, p := range pairs {
-		if text = fmt.Appendf(text, "%02d", p/2); p%2 == 0 {
+		text = fmt.Appendf(text, "%02d", p/2)
+		if p%2 == 0 {
 			break
 		}
 	}

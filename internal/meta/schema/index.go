@@ -132,7 +132,8 @@ func (x *Index) findNested(doc record.Doc, values []record.Value) (err error) {
 		if !decides || !isNested(path) {
 			continue
 		}
-		if values[at], err = valueAt(doc, path); err != nil {
+		values[at], err = valueAt(doc, path)
+		if err != nil {
 			return within("indexed", err)
 		}
 	}
@@ -156,7 +157,8 @@ func (x *Index) covers(values []record.Value) bool {
 func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, sortAt int, err error) {
 	for i, at := range x.indexed {
 		partition := i < len(x.def.Partition)
-		if dst, err = appendValue(dst, values[at], partition && x.def.CaseInsensitive); err != nil {
+		dst, err = appendValue(dst, values[at], partition && x.def.CaseInsensitive)
+		if err != nil {
 			return nil, 0, within("indexed", inField(x.names[at], err))
 		}
 		if partition {

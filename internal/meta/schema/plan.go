@@ -57,12 +57,14 @@ func (x *Index) Plan(q *api.QueryRequest) (*Plan, error) {
 		index: x,
 	}
 	if q.Lower != nil {
-		if p.Lo, err = p.edge(q.Lower.Fields, q.Lower.Exclusive); err != nil {
+		p.Lo, err = p.edge(q.Lower.Fields, q.Lower.Exclusive)
+		if err != nil {
 			return nil, within("the range's lower end", err)
 		}
 	}
 	if q.Upper != nil {
-		if p.Hi, err = p.edge(q.Upper.Fields, !q.Upper.Exclusive); err != nil {
+		p.Hi, err = p.edge(q.Upper.Fields, !q.Upper.Exclusive)
+		if err != nil {
 			return nil, within("the range's upper end", err)
 		}
 	}

@@ -60,7 +60,8 @@ func appendFields(dst []byte, names []string, doc record.Doc, foldCase bool) ([]
 			return nil, invalid("field %q is missing", name)
 		}
 		var err error
-		if dst, err = appendValue(dst, v, foldCase); err != nil {
+		dst, err = appendValue(dst, v, foldCase)
+		if err != nil {
 			return nil, inField(name, err)
 		}
 	}

@@ -80,7 +80,8 @@ func Parse(text string) (Token, error) {
 		var parts [3]uint64
 		for i := range parts {
 			var n int
-			if parts[i], n = binary.Uvarint(b); n <= 0 {
+			parts[i], n = binary.Uvarint(b)
+			if n <= 0 {
 				return Token{}, damaged()
 			}
 			b = b[n:]

@@ -50,7 +50,8 @@ func (c *control) compact() {
 		needed[i] = w.replicas.NeedsLog(segment)
 		done()
 	}, func() {
-		if c.compacting = !slices.Contains(needed, true) || cfg.Logs.Overfull(); c.compacting {
+		c.compacting = !slices.Contains(needed, true) || cfg.Logs.Overfull()
+		if c.compacting {
 			save()
 		}
 	})
@@ -61,7 +62,8 @@ func (c *control) onWorkers(step func(i int, w *worker, done func()), next func(
 	left := len(c.host.workers)
 	done := func() {
 		c.lane.Post(func() {
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				next()
 			}
 		})

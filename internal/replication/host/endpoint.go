@@ -60,7 +60,8 @@ func (p *endpoint) Peer(node uint32) liveness.Peer {
 
 func (p *endpoint) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
 	wentDown = peer.Down && !p.peers[node].Down
-	if p.peers[node] = peer; !peer.Watched {
+	p.peers[node] = peer
+	if !peer.Watched {
 		delete(p.peers, node)
 	}
 	if wentDown {
@@ -101,7 +102,8 @@ func (p *endpoint) flush() {
 		if d.node != 0 {
 			p.host.cfg.Network.Send(d.node, d.frame)
 		}
-		if d.frame = d.frame[:0]; cap(d.frame) > keepBatchBytes {
+		d.frame = d.frame[:0]
+		if cap(d.frame) > keepBatchBytes {
 			d.frame = nil
 		}
 	}

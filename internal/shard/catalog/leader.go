@@ -123,7 +123,8 @@ func (l *leader) edit() *edit { return newEdit(l.ahead, l.last) }
 // change logs what step changes, if anything.
 func (l *leader) change(step func(*edit)) {
 	e := l.edit()
-	if step(e); !e.empty() {
+	step(e)
+	if !e.empty() {
 		l.commit(e, nil)
 	}
 }

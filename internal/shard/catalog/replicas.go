@@ -16,7 +16,8 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 	have := l.ahead.Shard(api.CatalogShard).WantedReplicas()
 	if c.Table != "" {
 		var err *api.Error
-		if t, err = findTable(l.ahead, c.Table); err != nil {
+		t, err = findTable(l.ahead, c.Table)
+		if err != nil {
 			return err
 		}
 		have = t.WantedReplicas()

@@ -195,7 +195,8 @@ func (r *roll) poke(view *topology.View) {
 	for sent := 0; sent < pokesPerTick && len(r.unpoked) > 0; r.unpoked = r.unpoked[1:] {
 		node := r.unpoked[0]
 		c := r.contact(node)
-		if c.queued = false; c.version >= view.Version {
+		c.queued = false
+		if c.version >= view.Version {
 			continue
 		}
 		poke := &wire.CatalogRequest{Op: &wire.CatalogRequest_Poke{Poke: view.Version}}

@@ -63,7 +63,8 @@ func (c *Cache) Get(key []byte) (value []byte, ok bool) {
 		return c.young.read(p, key)
 	}
 	if p, old := c.old.places[hash]; old {
-		if value, ok = c.old.read(p, key); ok {
+		value, ok = c.old.read(p, key)
+		if ok {
 			c.Set(key, value)
 		}
 	}

@@ -164,7 +164,8 @@ func (l *Log) Mend(lent []*raftpb.Entry) (mended bool, err error) {
 	}
 	entries := make([]*raftpb.Entry, len(l.stranded))
 	for i := range entries {
-		if entries[i], err = l.anyEntry(l.LastIndex() + 1 + uint64(i)); err != nil {
+		entries[i], err = l.anyEntry(l.LastIndex() + 1 + uint64(i))
+		if err != nil {
 			return false, err
 		}
 	}

@@ -102,14 +102,16 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	end := lo
 	for size := uint64(0); end < hi; end++ {
-		if size += uint64(l.slot(end).size); size > maxSize && end > lo {
+		size += uint64(l.slot(end).size)
+		if size > maxSize && end > lo {
 			break
 		}
 	}
 	entries := make([]*raftpb.Entry, end-lo)
 	for i := range entries {
 		var err error
-		if entries[i], err = l.entry(lo + uint64(i)); err != nil {
+		entries[i], err = l.entry(lo + uint64(i))
+		if err != nil {
 			return nil, err
 		}
 	}

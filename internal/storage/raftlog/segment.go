@@ -118,7 +118,8 @@ func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error
 	}
 	g.header = header{number: number, previousEnd: previousEnd}
 	rand.Read(g.salt[:])
-	if _, err = g.file.WriteAt(g.encode(), 0); err == nil {
+	_, err = g.file.WriteAt(g.encode(), 0)
+	if err == nil {
 		err = g.file.SyncData()
 	}
 	if err == nil {

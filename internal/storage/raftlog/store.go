@@ -226,7 +226,8 @@ func (s *Store) write(f *frame) (err error) {
 		}
 	}
 	size := len(f.bytes)
-	if f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes); err != nil {
+	f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes)
+	if err != nil {
 		return err
 	}
 	if s.syncer.onSync != nil {

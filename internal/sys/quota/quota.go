@@ -37,7 +37,8 @@ func (a Account) IsKey() bool { return a != 0 && a <= math.MaxUint32 }
 
 // OfAddress returns the account of callers at an address. One machine has a whole /64 of IPv6.
 func OfAddress(address netip.Addr) Account {
-	if address = address.Unmap(); address.Is6() {
+	address = address.Unmap()
+	if address.Is6() {
 		address = netip.PrefixFrom(address, 64).Masked().Addr()
 	}
 	bytes := address.As16()

@@ -29,7 +29,8 @@ type pacer struct {
 
 // Foreground notes that a client was served.
 func (l *Lane) Foreground() {
-	if l.requests++; l.requests < busyRequests {
+	l.requests++
+	if l.requests < busyRequests {
 		return
 	}
 	now := l.Now()

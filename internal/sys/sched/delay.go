@@ -43,7 +43,8 @@ func (l *Lane) MeasureDelay() time.Duration {
 
 func (l *Lane) probe() {
 	due := l.Now() + probeInterval
-	if l.probing = due < l.busyUntil; l.probing {
+	l.probing = due < l.busyUntil
+	if l.probing {
 		l.After(probeInterval, func() {
 			l.probes.add(l.Now()-due, 1)
 			l.probe()

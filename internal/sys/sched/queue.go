@@ -19,7 +19,8 @@ type queue struct {
 func (q *queue) add(f func(), clock Clock) (first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if first = len(q.events) == 0; first {
+	first = len(q.events) == 0
+	if first {
 		q.since = clock.Now()
 	}
 	q.events = append(q.events, f)

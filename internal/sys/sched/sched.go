@@ -122,7 +122,8 @@ func (l *Lane) Turn() bool {
 		heap.Pop(&l.timers).(timer).f()
 		l.Yield()
 	}
-	if l.nextTimer.Store(math.MaxInt64); len(l.timers) > 0 {
+	l.nextTimer.Store(math.MaxInt64)
+	if len(l.timers) > 0 {
 		l.nextTimer.Store(int64(l.timers[0].at))
 	}
 	if worked {

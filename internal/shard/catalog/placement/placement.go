@@ -317,7 +317,8 @@ func (s *shard) prefer(n *node) {
 		s.group.leaders[old.index]--
 		old.leaders--
 	}
-	if s.preferred = n; n != nil {
+	s.preferred = n
+	if n != nil {
 		s.group.leaders[n.index]++
 		n.leaders++
 	}

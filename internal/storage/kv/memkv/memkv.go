@@ -47,7 +47,8 @@ func (s spaces) clone(id uint64) tree {
 }
 
 func (s spaces) put(id uint64, t tree) {
-	if s[id] = t; t.Len() == 0 {
+	s[id] = t
+	if t.Len() == 0 {
 		delete(s, id)
 	}
 }

@@ -76,7 +76,8 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
 	var err error
-	if e.db, err = pebble.Open(cfg.Dir, options); err != nil {
+	e.db, err = pebble.Open(cfg.Dir, options)
+	if err != nil {
 		return nil, e.explain(err)
 	}
 	e.serving.Store(true)

@@ -428,6 +428,7 @@ type Request struct {
 	//	*Request_Sample
 	//	*Request_Catalog
 	//	*Request_Relay
+	//	*Request_Flush
 	//	*Request_Expect
 	//	*Request_Inspect
 	//	*Request_CheckReplicas
@@ -636,6 +637,15 @@ func (x *Request) GetRelay() *Relay {
 	return nil
 }
 
+func (x *Request) GetFlush() *Flush {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Flush); ok {
+			return x.Flush
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetExpect() *Expect {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Expect); ok {
@@ -742,6 +752,10 @@ type Request_Relay struct {
 	Relay *Relay `protobuf:"bytes,19,opt,name=relay,proto3,oneof"`
 }
 
+type Request_Flush struct {
+	Flush *Flush `protobuf:"bytes,23,opt,name=flush,proto3,oneof"`
+}
+
 type Request_Expect struct {
 	Expect *Expect `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
 }
@@ -790,6 +804,8 @@ func (*Request_Sample) isRequest_Op() {}
 func (*Request_Catalog) isRequest_Op() {}
 
 func (*Request_Relay) isRequest_Op() {}
+
+func (*Request_Flush) isRequest_Op() {}
 
 func (*Request_Expect) isRequest_Op() {}
 
@@ -869,6 +885,7 @@ type Reply struct {
 	//	*Reply_Read
 	//	*Reply_Feed
 	//	*Reply_Bucket
+	//	*Reply_Flush
 	//	*Reply_Sample
 	//	*Reply_Catalog
 	//	*Reply_Expect
@@ -996,6 +1013,15 @@ func (x *Reply) GetBucket() *BucketReply {
 	return nil
 }
 
+func (x *Reply) GetFlush() *FlushReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Flush); ok {
+			return x.Flush
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetSample() *SampleReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Sample); ok {
@@ -1100,6 +1126,10 @@ type Reply_Bucket struct {
 	Bucket *BucketReply `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
 }
 
+type Reply_Flush struct {
+	Flush *FlushReply `protobuf:"bytes,23,opt,name=flush,proto3,oneof"`
+}
+
 type Reply_Sample struct {
 	Sample *SampleReply `protobuf:"bytes,14,opt,name=sample,proto3,oneof"`
 }
@@ -1146,6 +1176,8 @@ func (*Reply_Read) isReply_Result() {}
 func (*Reply_Feed) isReply_Result() {}
 
 func (*Reply_Bucket) isReply_Result() {}
+
+func (*Reply_Flush) isReply_Result() {}
 
 func (*Reply_Sample) isReply_Result() {}
 
@@ -1199,7 +1231,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12>\n" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
-	"\x04body\"\xf5\b\n" +
+	"\x04body\"\xa5\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1222,7 +1254,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
-	"\x05relay\x18\x13 \x01(\v2\x16.ledgerline.wire.RelayH\x00R\x05relay\x121\n" +
+	"\x05relay\x18\x13 \x01(\v2\x16.ledgerline.wire.RelayH\x00R\x05relay\x12.\n" +
+	"\x05flush\x18\x17 \x01(\v2\x16.ledgerline.wire.FlushH\x00R\x05flush\x121\n" +
 	"\x06expect\x18\x14 \x01(\v2\x17.ledgerline.wire.ExpectH\x00R\x06expect\x124\n" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
@@ -1231,7 +1264,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xfc\x06\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xb1\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -1241,7 +1274,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyH\x00R\x05query\x120\n" +
 	"\x04read\x18\a \x01(\v2\x1a.ledgerline.wire.ReadReplyH\x00R\x04read\x12+\n" +
 	"\x04feed\x18\b \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x126\n" +
-	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x126\n" +
+	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x123\n" +
+	"\x05flush\x18\x17 \x01(\v2\x1b.ledgerline.wire.FlushReplyH\x00R\x05flush\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
 	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x12&\n" +
@@ -1295,24 +1329,26 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.Spread)(nil),               // 25: ledgerline.v1.Spread
 	(*Sample)(nil),                   // 26: ledgerline.wire.Sample
 	(*CatalogRequest)(nil),           // 27: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 28: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 29: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 30: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 31: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 32: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 33: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 34: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 35: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 36: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 37: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),              // 38: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 39: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 40: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 41: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 42: ledgerline.wire.InspectReply
-	(*LogEnd)(nil),                   // 43: ledgerline.wire.LogEnd
-	(*api.CheckReplicasReply)(nil),   // 44: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 45: ledgerline.wire.ChunkReply
+	(*Flush)(nil),                    // 28: ledgerline.wire.Flush
+	(*Expect)(nil),                   // 29: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 30: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 31: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 32: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 33: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 34: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 35: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 36: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 37: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 38: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),              // 39: ledgerline.wire.BucketReply
+	(*FlushReply)(nil),               // 40: ledgerline.wire.FlushReply
+	(*SampleReply)(nil),              // 41: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 42: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 43: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 44: ledgerline.wire.InspectReply
+	(*LogEnd)(nil),                   // 45: ledgerline.wire.LogEnd
+	(*api.CheckReplicasReply)(nil),   // 46: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 47: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1343,31 +1379,33 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	26, // 25: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
 	27, // 26: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
 	3,  // 27: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	28, // 28: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	29, // 29: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	30, // 30: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	31, // 31: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	19, // 32: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	32, // 33: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	33, // 34: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	34, // 35: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	35, // 36: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	36, // 37: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	37, // 38: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	22, // 39: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	38, // 40: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	39, // 41: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	40, // 42: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	41, // 43: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	42, // 44: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	43, // 45: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
-	44, // 46: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	45, // 47: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	28, // 28: ledgerline.wire.Request.flush:type_name -> ledgerline.wire.Flush
+	29, // 29: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	30, // 30: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	31, // 31: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	32, // 32: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	19, // 33: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	33, // 34: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	34, // 35: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	35, // 36: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	36, // 37: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	37, // 38: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	38, // 39: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	22, // 40: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	39, // 41: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	40, // 42: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
+	41, // 43: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	42, // 44: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	43, // 45: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	44, // 46: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	45, // 47: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
+	46, // 48: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	47, // 49: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1409,6 +1447,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Sample)(nil),
 		(*Request_Catalog)(nil),
 		(*Request_Relay)(nil),
+		(*Request_Flush)(nil),
 		(*Request_Expect)(nil),
 		(*Request_Inspect)(nil),
 		(*Request_CheckReplicas)(nil),
@@ -1423,6 +1462,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Read)(nil),
 		(*Reply_Feed)(nil),
 		(*Reply_Bucket)(nil),
+		(*Reply_Flush)(nil),
 		(*Reply_Sample)(nil),
 		(*Reply_Catalog)(nil),
 		(*Reply_Expect)(nil),

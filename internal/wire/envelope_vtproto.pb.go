@@ -367,6 +367,15 @@ func (m *Request_Relay) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Flush) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Flush)(nil)
+	}
+	r := new(Request_Flush)
+	r.Flush = m.Flush.CloneVT()
+	return r
+}
+
 func (m *Request_Expect) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Expect)(nil)
@@ -555,6 +564,15 @@ func (m *Reply_Bucket) CloneVT() isReply_Result {
 	}
 	r := new(Reply_Bucket)
 	r.Bucket = m.Bucket.CloneVT()
+	return r
+}
+
+func (m *Reply_Flush) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Flush)(nil)
+	}
+	r := new(Reply_Flush)
+	r.Flush = m.Flush.CloneVT()
 	return r
 }
 
@@ -1517,6 +1535,31 @@ func (this *Request_Repair) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Flush) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Flush)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Flush, that.Flush; p != q {
+		if p == nil {
+			p = &Flush{}
+		}
+		if q == nil {
+			q = &Flush{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_CheckReplicas) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_CheckReplicas)
 	if !ok {
@@ -1927,6 +1970,31 @@ func (this *Reply_Inspect) EqualVT(thatIface isReply_Result) bool {
 		}
 		if q == nil {
 			q = &InspectReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Flush) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Flush)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Flush, that.Flush; p != q {
+		if p == nil {
+			p = &FlushReply{}
+		}
+		if q == nil {
+			q = &FlushReply{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2902,6 +2970,27 @@ func (m *Request_Repair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Flush) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Flush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Flush != nil {
+		size, err := m.Flush.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_CheckReplicas) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3358,6 +3447,27 @@ func (m *Reply_Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Flush) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Flush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Flush != nil {
+		size, err := m.Flush.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
 	}
 	return len(dAtA) - i, nil
 }
@@ -3908,6 +4018,18 @@ func (m *Request_Repair) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Flush) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Flush != nil {
+		l = m.Flush.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_CheckReplicas) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4145,6 +4267,18 @@ func (m *Reply_Inspect) SizeVT() (n int) {
 	_ = l
 	if m.Inspect != nil {
 		l = m.Inspect.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Flush) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Flush != nil {
+		l = m.Flush.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5880,6 +6014,47 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_Repair{Repair: v}
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Flush", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Flush); ok {
+				if err := oneof.Flush.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Flush{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_Flush{Flush: v}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
@@ -6779,6 +6954,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Result = &Reply_Inspect{Inspect: v}
+			}
+			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Flush", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Flush); ok {
+				if err := oneof.Flush.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FlushReply{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Flush{Flush: v}
 			}
 			iNdEx = postIndex
 		case 31:

@@ -523,6 +523,106 @@ func (x *Feed) GetTrimmed() bool {
 	return false
 }
 
+// Flush is from an index shard's follower to its leader. It is answered once the
+// shard's log has the changes up to these LSNs, and all others that the leader has made visible.
+type Flush struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Base shards, and an LSN for each.
+	Sources       []uint32 `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	Lsns          []uint64 `protobuf:"varint,2,rep,packed,name=lsns,proto3" json:"lsns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flush) Reset() {
+	*x = Flush{}
+	mi := &file_internal_wire_index_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flush) ProtoMessage() {}
+
+func (x *Flush) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
+func (*Flush) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Flush) GetSources() []uint32 {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Flush) GetLsns() []uint64 {
+	if x != nil {
+		return x.Lsns
+	}
+	return nil
+}
+
+type FlushReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lag of what has been logged, at some time after the request came. Absent if it is unknown.
+	LagMs         *uint32 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlushReply) Reset() {
+	*x = FlushReply{}
+	mi := &file_internal_wire_index_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlushReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlushReply) ProtoMessage() {}
+
+func (x *FlushReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlushReply.ProtoReflect.Descriptor instead.
+func (*FlushReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FlushReply) GetLagMs() uint32 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
+}
+
 // Intent places a claim on a unique index, and a leave mark on any other.
 type Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +635,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +647,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +660,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intent) GetKey() []byte {
@@ -598,7 +698,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +710,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +723,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetEntries() []*Mutation {
@@ -657,7 +757,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +769,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +782,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkReply) GetWaitUs() uint32 {
@@ -706,7 +806,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +818,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +831,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -769,7 +869,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +881,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +894,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetRecords() [][]byte {
@@ -841,7 +941,7 @@ type BucketReply struct {
 
 func (x *BucketReply) Reset() {
 	*x = BucketReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +953,7 @@ func (x *BucketReply) String() string {
 func (*BucketReply) ProtoMessage() {}
 
 func (x *BucketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +966,7 @@ func (x *BucketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketReply.ProtoReflect.Descriptor instead.
 func (*BucketReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketReply) GetKeys() [][]byte {
@@ -921,7 +1021,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1033,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1046,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sample) GetDefinition() *api.IndexDefinition {
@@ -972,7 +1072,7 @@ type SampleReply struct {
 
 func (x *SampleReply) Reset() {
 	*x = SampleReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1084,7 @@ func (x *SampleReply) String() string {
 func (*SampleReply) ProtoMessage() {}
 
 func (x *SampleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1097,7 @@ func (x *SampleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleReply.ProtoReflect.Descriptor instead.
 func (*SampleReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SampleReply) GetRows() uint64 {
@@ -1085,7 +1185,14 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\bR\x05lease\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\bR\atrimmed\"k\n" +
+	"\atrimmed\x18\b \x01(\bR\atrimmed\"5\n" +
+	"\x05Flush\x12\x18\n" +
+	"\asources\x18\x01 \x03(\rR\asources\x12\x12\n" +
+	"\x04lsns\x18\x02 \x03(\x04R\x04lsns\"3\n" +
+	"\n" +
+	"FlushReply\x12\x1a\n" +
+	"\x06lag_ms\x18\x01 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
+	"\a_lag_ms\"k\n" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
@@ -1139,7 +1246,7 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_index_proto_goTypes = []any{
 	(Mutation_Op)(0),            // 0: ledgerline.wire.Mutation.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
@@ -1147,29 +1254,31 @@ var file_internal_wire_index_proto_goTypes = []any{
 	(*FullDisk)(nil),            // 3: ledgerline.wire.FullDisk
 	(*Fetch)(nil),               // 4: ledgerline.wire.Fetch
 	(*Feed)(nil),                // 5: ledgerline.wire.Feed
-	(*Intent)(nil),              // 6: ledgerline.wire.Intent
-	(*Chunk)(nil),               // 7: ledgerline.wire.Chunk
-	(*ChunkReply)(nil),          // 8: ledgerline.wire.ChunkReply
-	(*Read)(nil),                // 9: ledgerline.wire.Read
-	(*ReadReply)(nil),           // 10: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),         // 11: ledgerline.wire.BucketReply
-	(*Sample)(nil),              // 12: ledgerline.wire.Sample
-	(*SampleReply)(nil),         // 13: ledgerline.wire.SampleReply
-	(api.Disk_State)(0),         // 14: ledgerline.v1.Disk.State
-	(*api.Spread)(nil),          // 15: ledgerline.v1.Spread
-	(*api.IndexDefinition)(nil), // 16: ledgerline.v1.IndexDefinition
+	(*Flush)(nil),               // 6: ledgerline.wire.Flush
+	(*FlushReply)(nil),          // 7: ledgerline.wire.FlushReply
+	(*Intent)(nil),              // 8: ledgerline.wire.Intent
+	(*Chunk)(nil),               // 9: ledgerline.wire.Chunk
+	(*ChunkReply)(nil),          // 10: ledgerline.wire.ChunkReply
+	(*Read)(nil),                // 11: ledgerline.wire.Read
+	(*ReadReply)(nil),           // 12: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),         // 13: ledgerline.wire.BucketReply
+	(*Sample)(nil),              // 14: ledgerline.wire.Sample
+	(*SampleReply)(nil),         // 15: ledgerline.wire.SampleReply
+	(api.Disk_State)(0),         // 16: ledgerline.v1.Disk.State
+	(*api.Spread)(nil),          // 17: ledgerline.v1.Spread
+	(*api.IndexDefinition)(nil), // 18: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.wire.Mutation.op:type_name -> ledgerline.wire.Mutation.Op
 	1,  // 1: ledgerline.wire.Mutation.attempt:type_name -> ledgerline.wire.Attempt
-	14, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
+	16, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
 	3,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
-	15, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
+	17, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
 	2,  // 5: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
 	1,  // 6: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
 	1,  // 7: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
 	2,  // 8: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
-	16, // 9: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	18, // 9: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1182,14 +1291,15 @@ func file_internal_wire_index_proto_init() {
 	if File_internal_wire_index_proto != nil {
 		return
 	}
-	file_internal_wire_index_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,7 @@ const (
 // from the operation, instead of being a field, so that no caller can forget it or claim more.
 func (r *Request) Priority() Priority {
 	switch op := r.GetOp().(type) {
-	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_AskIndex:
+	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_Flush, *Request_AskIndex:
 		return Urgent
 	case *Request_Fetch:
 		if op.Fetch.Routine {

@@ -141,7 +141,7 @@ type settings struct {
 	// With low rates values turn hot, and queries wait long to share an answer.
 	hotRate, hotReads int
 	// With a small share, the buckets of a spread value are often asked twice.
-	maxShare int
+	maxBucketRows int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
 	// So many calls in a hundred are forwarded, by way of any node.
@@ -175,7 +175,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),
-		maxShare:           oneOf(s, 0, 1, 2),
+		maxBucketRows:           oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
 		proxyAbove:         oneOf(s, 0, 0, 1),
 		forwarded:          oneOf(s, 0, 0, 10, 60),

@@ -66,7 +66,7 @@ func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []b
 	case api.Shard_BASE:
 		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, Retention: p.retention, MaxTombstones: p.maxTombstones})
 	case api.Shard_INDEX:
-		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxShare: p.maxShare})
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows})
 	}
 	return w
 }

@@ -4,45 +4,47 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/query"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // inspectRows is how many entries one answer to a scan has.
 const inspectRows = 512
 
-// inspect shows entries as they are stored, with no check against their records.
+// inspect gives package verify the entries as they are stored, with no check against their records.
 func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
-	if err := l.refusal(l.term.View()); err != nil {
+	if err := l.state.Refusal(l.term.View()); err != nil {
 		req.Fail(err)
 		return
 	}
-	var after plan
+	var positions []token.Position
 	if len(ask.Keys) > 0 {
-		after.positions = []token.Position{{Shard: ask.Source, LSN: ask.Lsn}}
+		positions = []token.Position{{Shard: ask.Source, LSN: ask.Lsn}}
 	}
-	l.whenReached(req, after, func() {
-		// An empty command is applied after all that queries have been shown, and confirms this leader.
-		l.indexer.logTaken()
-		l.propose(&wire.IndexCommand{}, func(any) { req.Reply(&wire.Reply{Result: &wire.Reply_Inspect{Inspect: l.digests(ask)}}) })
+	l.ingest.Await(req, positions, func() {
+		l.ingest.Flush(req, func() {
+			l.term.Barrier(req, func() { req.Reply(&wire.Reply{Result: &wire.Reply_Inspect{Inspect: digests(l.state, ask)}}) })
+		})
 	})
 }
 
-func (m *machine) digests(ask *wire.Inspect) *wire.InspectReply {
+func digests(s *state.State, ask *wire.Inspect) *wire.InspectReply {
 	reply, size := &wire.InspectReply{}, 0
-	add := func(e entry) {
-		reply.Entries, size = append(reply.Entries, &wire.Digest{
-			Shard: m.id, Key: e.key, RecordAt: uint32(e.recordAt), Fields: schema.Hash(e.fields), Version: e.version,
-		}), size+len(e.fields)
+	add := func(e state.Entry) {
+		digest := &wire.Digest{Shard: s.ID, Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: schema.Hash(e.Fields), Version: e.Version}
+		reply.Entries = append(reply.Entries, digest)
+		size += len(e.Fields)
 	}
 	for _, key := range ask.Keys {
-		if stored := m.space.Get(entryKey(nil, key)); stored != nil {
-			add(decodeEntry(key, stored))
+		if e, stored := s.Get(key); stored {
+			add(e)
 		}
 	}
 	if len(ask.Keys) == 0 {
-		m.scanEntries(ask.From, nil, false, func(e entry) bool {
-			if len(reply.Entries) == inspectRows || size > maxPageBytes {
-				reply.Next = e.key
+		s.Scan(ask.From, nil, false, func(e state.Entry) bool {
+			if len(reply.Entries) == inspectRows || size > query.MaxPageBytes {
+				reply.Next = e.Key
 				return false
 			}
 			add(e)

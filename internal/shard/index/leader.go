@@ -1,231 +1,237 @@
 package index
 
 import (
+	"time"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/hotspot"
+	"github.com/ledgerline/ledgerline/internal/shard/index/ingest"
+	"github.com/ledgerline/ledgerline/internal/shard/index/query"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/shard/index/unique"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// maxIntents bounds them when a shard takes intents but no changes.
-const maxIntents = 1 << 14
+const (
+	// A new leader holds pages for at most this long, until its sources have
+	// answered. Until then it would check every row, and could not tell its lag.
+	firstAnswersWait = 30 * time.Millisecond
+	// Queries are coalesced once this many pages wait for their barrier. Otherwise a shard
+	// that is slow loses its leases, checks every row of every page, and gets slower still.
+	coalesceAtPages = 32
+)
 
+// leader gives each request to its part, and takes the build through its life: defined, validated, retired.
 type leader struct {
-	*machine
-	term shard.Term
+	state   *state.State
+	term    shard.Term
+	log     *state.Proposer
+	options Options
 
-	indexer     *indexer // nil until the build is defined
-	validation  validation
-	heat        heat
-	pace        pace
-	heads       *heads
-	unconfirmed int // pages that wait for their round
-	sharing     sharing
-	undecided   undecided
-	// The pages with tokens that are waiting for checks.
-	readings  []*reading
-	spareRows []entry // see recycle
-	large     largePages
-	// Requests that came before the definition.
-	early []*shard.Request
-	// A command that this leader proposes once is on its way, or applied.
-	defining, retiring bool
-	command            []byte // scratch
+	// The parts are nil until the build is defined. Requests wait in early meanwhile.
+	ingest   *ingest.Ingester
+	queries  *query.Server
+	claims   *unique.Claims
+	hotspots *hotspot.Detector
+	early    []*shard.Request
+
+	// Each of these steps is begun at most once in a term.
+	defining, validating, retiring bool
+	// duplicates are the values for which validation has failed.
+	duplicates []*api.Duplicate
 }
 
-func (m *machine) Lead(term shard.Term) shard.Leader {
-	l := &leader{machine: m, term: term, heads: newHeads(m.options.CacheBytes), sharing: sharing{}, undecided: undecided{}}
+func newLeader(s *state.State, term shard.Term, options Options) *leader {
+	l := &leader{state: s, term: term, log: state.NewProposer(term), options: options}
 	l.Tick()
 	return l
 }
 
-type reader struct {
-	*machine
-	env shard.Replica
+func (l *leader) started() bool { return l.ingest != nil }
+
+func (l *leader) start() {
+	o := l.options
+	l.ingest = ingest.New(l.state, l.term, l.log, l, ingest.Options{MaxChangesPerSecond: o.MaxChangesPerSecond, CacheBytes: o.CacheBytes})
+	l.claims = unique.NewClaims(l.state, l.term, l.log, l.ingest)
+	l.hotspots = hotspot.New(l.state, l.term, l.log, l.ingest, hotspot.Options{HotRate: o.HotRate, HotReads: o.HotReads})
+	view := &leaderView{ingest: l.ingest, term: l.term, holdUntil: l.term.Now() + firstAnswersWait}
+	l.queries = query.NewLeader(l.state, l.term, view, l.hotspots, o.forQueries())
+	for _, req := range l.early {
+		l.Serve(req)
+	}
+	l.early = nil
 }
 
-func (m *machine) Read(env shard.Replica) shard.Reader { return reader{m, env} }
+// Received implements ingest.Listener.
+func (l *leader) Received(mutations []*wire.Mutation) { l.hotspots.NoteChanges(mutations) }
 
-// Read lets any replica answer a lookup that finds its record: the base shard
-// vouches for a hit, wherever the hint came from. Any replica may also be a relay.
-func (r reader) Read(req *shard.Request) bool {
-	m, env := r.machine, r.env
-	q := req.GetQuery()
-	if q == nil || m.index == nil || m.refusal(env.View()) != nil {
-		return false
-	}
-	plan, err := m.plan(env.View(), q)
-	if err == nil && m.relayable(plan) {
-		m.relay(env, m.relaying, req, plan)
-		return true
-	} else if err != nil || !m.unique() {
-		return false
-	}
-	holders := m.holders(plan.Value)
-	if len(holders) == 0 {
-		return false
-	}
-	m.findOwner(env, req, plan.Plan, holders, func() {
-		req.Fail(api.Errorf(api.Error_NOT_LEADER, "only the leader of shard %d can say that there is no such record", m.id))
-	})
-	return true
+// Visible implements ingest.Listener.
+func (l *leader) Visible(source int, mutations []*wire.Mutation) {
+	l.queries.NoteVisible(source, mutations)
+	l.claims.Wake(mutations)
 }
 
 func (l *leader) Serve(req *shard.Request) {
-	if l.indexer == nil {
+	if !l.started() {
 		l.early = append(l.early, req)
 		return
 	}
-	source, fromSource := l.sources[req.From.Shard]
 	switch op := req.Op.(type) {
 	case *wire.Request_Query:
-		l.query(req, op.Query)
+		l.queries.Serve(req, op.Query)
 	case *wire.Request_Relay:
-		l.query(req, op.Relay.Query)
+		l.queries.Serve(req, op.Relay.Query)
 	case *wire.Request_Bucket:
-		l.query(req, op.Bucket)
+		l.queries.Serve(req, op.Bucket)
+	case *wire.Request_Flush:
+		l.flushForFollower(req, op.Flush)
 	case *wire.Request_Inspect:
 		l.inspect(req, op.Inspect)
 	case *wire.Request_Spread:
-		l.declareSpread(req, op.Spread)
+		l.hotspots.Declare(req, op.Spread)
 	default:
-		if fromSource {
-			l.serveSource(req, source)
-		} else {
-			req.Fail(api.Errorf(api.Error_INVALID, "shard %d is an index shard, and does not take this request", l.id))
-		}
+		l.serveSource(req)
 	}
 }
 
-func (l *leader) serveSource(req *shard.Request, source int) {
-	switch op := req.Op.(type) {
-	case *wire.Request_Feed:
-		req.Reply(nil)
-		l.indexer.take(source, op.Feed, nil)
-	case *wire.Request_Intent:
-		l.intend(req, source, op.Intent)
-	case *wire.Request_Chunk:
-		l.takeChunk(req, source, op.Chunk)
-	}
-}
-
-func (l *leader) intend(req *shard.Request, source int, intent *wire.Intent) {
+// serveSource takes the requests that only the table's base shards may send.
+func (l *leader) serveSource(req *shard.Request) {
+	source, fromSource := l.state.Source(req.From.Shard)
 	switch {
-	case req.Answered():
-	case l.intentCount() >= maxIntents:
-		req.Fail(shard.Overloaded(l.term.Rand(), "index %q has too many writes under way", l.index.Name))
-	case !l.unique():
-		l.mark(req, source, intent)
-	case l.refusesClaims():
-		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", l.index.Name))
-	case len(l.rivals(intent)) > 0:
-		l.contest(req, source, intent)
+	case fromSource && req.GetFeed() != nil:
+		req.Reply(nil)
+		l.ingest.Push(source, req.GetFeed())
+	case fromSource && req.GetIntent() != nil && l.state.Unique():
+		l.claims.Place(req, source, req.GetIntent())
+	case fromSource && req.GetIntent() != nil:
+		l.ingest.Mark(req, source, req.GetIntent())
+	case fromSource && req.GetChunk() != nil:
+		l.ingest.TakeChunk(req, source, req.GetChunk())
 	default:
-		l.propose(&wire.IndexCommand{Source: uint32(source), Intent: intent, Vacant: l.vacant(intent)}, func(result any) {
-			switch result.(verdict) {
-			case placed:
-				failpoint.Hit("intent-placed")
-				req.Reply(&wire.Reply{})
-			case stale:
-				req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the attempt has already been decided"))
-			case blocked:
-				l.intend(req, source, intent)
-			}
-		})
+		req.Fail(api.Errorf(api.Error_INVALID, "shard %d is an index shard, and does not take this request", l.state.ID))
 	}
 }
 
-func (l *leader) intentCount() int { return l.intents.count() + l.indexer.marks.count() }
+// Prefetch knows of claims, and of queries whose first rows are not in memory.
+func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
+	if !l.started() {
+		return nil
+	}
+	if claim := req.GetIntent(); claim != nil && l.state.Unique() {
+		return l.state.PrefetchHolders(claim.Key[:claim.RecordAt])
+	}
+	if req.GetQuery() == nil {
+		return nil
+	}
+	p, err := l.state.Schema.Plan(req.GetQuery())
+	switch {
+	case err != nil:
+		return nil
+	case l.state.Unique():
+		return l.state.PrefetchHolders(p.Value)
+	default:
+		return l.ingest.Prefetch(p)
+	}
+}
 
 func (l *leader) Tick() {
-	if l.table == nil {
-		l.proposeDefinition()
+	if !l.state.Defined() {
+		l.define()
 		return
 	}
-	if l.indexer == nil {
-		l.indexer = newIndexer(l)
-		for _, req := range l.early {
-			l.Serve(req)
-		}
-		l.early = nil
+	if !l.started() {
+		l.start()
 	}
-	if l.leaving(l.term.View()) && !l.retiring && !l.state.Retired {
-		l.retiring = true
-		l.propose(&wire.IndexCommand{Retired: true}, nil)
-	}
-	l.indexer.tick()
-	l.validate()
-	l.judgeHeat()
+	l.retireIfLeaving()
+	l.ingest.Tick()
+	l.validateIfCovered()
+	l.hotspots.Tick()
 }
 
 func (l *leader) Report(r *wire.Report) {
-	if l.indexer == nil {
+	if !l.started() {
 		return
 	}
 	s := l.state
 	r.Index = &wire.IndexReport{
-		Covered: s.Validated && !s.Lost, Duplicates: l.validation.duplicates, Lost: s.Lost, Retired: s.Retired,
-		LagMs: l.indexer.lag().milliseconds(), Spreads: s.Spreads, Intents: uint64(l.intentCount()), Changes: s.Changes,
+		Covered: s.Validated() && !s.Lost(), Duplicates: l.duplicates, Lost: s.Lost(), Retired: s.Retired(),
+		LagMs: l.ingest.Lag().Milliseconds(), Spreads: s.Spreads(), Intents: uint64(s.Claims() + l.ingest.Marks()), Changes: s.Changes(),
 	}
 }
 
-func (l *leader) propose(c *wire.IndexCommand, done func(any)) {
-	l.command = wire.Append(l.command[:0], c)
-	l.term.Propose(l.command, done)
+// define logs what the shard is an index of, once the node's copy of the catalog says so.
+func (l *leader) define() {
+	catalog := l.term.View()
+	own := catalog.Shard(l.state.ID)
+	table := catalog.Table(own.GetTable())
+	build := topology.Build(table, own.GetBuild())
+	if build == nil || l.defining {
+		return
+	}
+	l.defining = true
+	definition := &api.Table{Id: table.Id, Name: table.Name, Key: table.Key, Ranges: table.Ranges, Indexes: []*api.Index{build}}
+	l.log.Propose(&wire.IndexCommand{Define: definition}, func(any) { l.Tick() })
 }
 
-func (l *leader) proposeDefinition() {
-	view := l.term.View()
-	own := view.Shard(l.id)
-	table := view.Table(own.GetTable())
-	if x := topology.Build(table, own.GetBuild()); x != nil && !l.defining {
-		l.defining = true
-		define := &api.Table{Id: table.Id, Name: table.Name, Key: table.Key, Ranges: table.Ranges, Indexes: []*api.Index{x}}
-		l.propose(&wire.IndexCommand{Define: define}, func(any) { l.Tick() })
+func (l *leader) validateIfCovered() {
+	if l.state.Validated() || l.validating || !l.state.CoversAll() {
+		return
+	}
+	l.validating = true
+	failpoint.Hit("index-covered")
+	if l.state.Unique() {
+		unique.Validate(l.state, l.term, l.ingest, l.validationEnded)
+	} else {
+		l.validationEnded(nil)
 	}
 }
 
-// listed returns the build as the catalog now has it, or nil.
-func (m *machine) listed(view *topology.View) *api.Index {
-	table := view.Table(m.table.Id)
-	if table.GetDropping() {
-		return nil
+func (l *leader) validationEnded(duplicates []*api.Duplicate) {
+	l.duplicates = duplicates
+	if len(duplicates) == 0 {
+		l.log.Propose(&wire.IndexCommand{Validated: true}, nil)
 	}
-	return topology.Build(table, m.index.Build)
 }
 
-// leaving reports whether the catalog is taking the build away. A copy of it
-// that is older than the shard says nothing.
-func (m *machine) leaving(view *topology.View) bool {
-	x := m.listed(view)
-	return view.Shard(m.id) != nil && (x == nil || x.State != api.Index_BUILDING && x.State != api.Index_READY)
+func (l *leader) retireIfLeaving() {
+	if l.state.Leaving(l.term.View()) && !l.retiring && !l.state.Retired() {
+		l.retiring = true
+		l.log.Propose(&wire.IndexCommand{Retired: true}, nil)
+	}
 }
 
-// refusal says why the shard answers no queries, or is nil. Only the catalog
-// can say that the build's other shards are covered too.
-func (m *machine) refusal(view *topology.View) *api.Error {
-	switch {
-	case m.state.Retired || m.leaving(view):
-		return api.Errorf(api.Error_SHARD_GONE, "index %q has been dropped or replaced", m.index.Name)
-	case m.state.Lost:
-		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q fell too far behind its table, and is being rebuilt", m.index.Name)
-	case !m.state.Validated || m.listed(view).GetState() != api.Index_READY:
-		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built", m.index.Name)
-	}
-	return nil
+// leaderView is a leader's query.View. It has the changes that are not yet logged, and trusts rows under its leases.
+type leaderView struct {
+	ingest    *ingest.Ingester
+	term      shard.Term
+	holdUntil time.Duration // see firstAnswersWait
+	atBarrier int           // pages whose barrier has not yet passed
 }
 
-// refusesClaims holds while a unique index that applications rely on cannot
-// see every holder, or the build that it replaces may still answer. The catalog
-// alone is not enough: it may have given up on this build, or be an old copy.
-func (l *leader) refusesClaims() bool {
-	if l.state.Lost || !l.index.Rebuild {
-		return l.state.Lost
+// Await lets the page be read, and its rows be checked, while its barrier is under way. That is sound because
+// a writer relies on a mark only after this leader's barrier, and on a spread only after this leader has applied it.
+// If the page's barrier passes, no later leader had done either when the query came, so the page lacked none.
+func (v *leaderView) Await(req *shard.Request, positions []token.Position, read func()) {
+	if v.term.Now() < v.holdUntil && v.Lag() == freshness.Unknown {
+		v.term.After(time.Millisecond, func() { v.Await(req, positions, read) })
+		return
 	}
-	view := l.term.View()
-	x := l.listed(view)
-	// The catalog calls a unique rebuild ready only once those that it replaces are gone. A drop does not wait for that.
-	retiringAlone := x.GetState() == api.Index_RETIRING && len(topology.Replaced(view.Table(l.table.Id), x)) == 0
-	return !l.state.Validated || x.GetState() != api.Index_READY && !retiringAlone
+	v.atBarrier++
+	req.Overlap(v.term, func() { v.atBarrier-- })
+	v.ingest.Await(req, positions, read)
 }
+
+func (v *leaderView) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
+	v.ingest.Scan(p, lo, hi, visit)
+}
+
+func (v *leaderView) Lag() freshness.Lag { return v.ingest.Lag() }
+
+func (v *leaderView) Expensive() bool { return v.atBarrier >= coalesceAtPages }

@@ -31,7 +31,8 @@ type Shard struct {
 	terms    uint64
 	leader   *term // nil between a crash and an election
 	follower *replica
-	parked   []func() // calls that wait for an election
+	reader   shard.Reader // the follower's
+	parked   []func()     // calls that wait for an election
 }
 
 type replica struct {
@@ -157,6 +158,22 @@ func (sh *Shard) Submit(req *wire.Request, timeout time.Duration, respond func(*
 
 // serve gives a request to the leader, or if there is none offers it to the follower.
 func (sh *Shard) serve(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) {
+	req := sh.newRequest(body, from, timeout, respond)
+	if t := sh.leader; t != nil {
+		t.served = append(slices.DeleteFunc(t.served, (*shard.Request).Answered), req)
+		t.Serve(req)
+		return
+	}
+	sh.offerToFollower(req)
+}
+
+// SubmitToFollower gives a client's request to a follower, which applies each command as it commits.
+func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, respond func(*wire.Reply)) {
+	sh.offerToFollower(sh.newRequest(req, shard.Address{}, timeout, respond))
+}
+
+// newRequest makes a request that ends at its deadline, as the host's do.
+func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
 	sh.stage.after(timeout, func() {
 		switch {
@@ -169,24 +186,28 @@ func (sh *Shard) serve(body *wire.Request, from shard.Address, timeout time.Dura
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed"))
 		}
 	})
-	if t := sh.leader; t != nil {
-		t.served = append(slices.DeleteFunc(t.served, (*shard.Request).Answered), req)
-		t.Serve(req)
-		return
-	}
+	return req
+}
+
+func (sh *Shard) offerToFollower(req *shard.Request) {
 	if sh.follower == nil {
 		sh.follower = sh.restore()
+		sh.reader = sh.follower.Read(following{&env{Shard: sh}})
 	}
-	if !sh.follower.Read(following{&env{Shard: sh}}).Read(req) {
-		req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
+	if !sh.reader.Read(req) {
+		req.Fail(api.Errorf(api.Error_NOT_LEADER, "a follower does not answer this"))
 	}
 }
 
-// following is the world of a follower whose shard has no leader.
+// following is the world of a follower.
 type following struct{ *env }
 
-func (following) Barrier(req *shard.Request, _ func()) {
-	req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
+func (f following) Barrier(req *shard.Request, done func()) {
+	if f.leader == nil {
+		req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
+		return
+	}
+	f.leader.Barrier(req, done)
 }
 
 // env is the world as one replica sees it.

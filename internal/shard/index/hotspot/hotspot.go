@@ -1,0 +1,180 @@
+// Package hotspot finds the values that overload an index shard, and relieves it of them.
+//
+// A value that is written too often is spread over several buckets, on other shards. One that is read too
+// often gets relays: other shards that coalesce its queries and pass them on. Both only move load. No promise
+// depends on what this package decides, but for one rule: a spread is logged before any writer hears of it.
+package hotspot
+
+import (
+	"math"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/ingest"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// DefaultHotRate is how many changes a second nearly fill a fast lane.
+	DefaultHotRate = 32000
+	// DefaultHotReads is how many queries a second fill half of one. Relays add a hop, so they wait for that.
+	DefaultHotReads = 20000
+
+	// Load is counted in windows of this length.
+	windowLength = 500 * time.Millisecond
+	// A spread is never undone, and multiplies the cost of its value's queries. So the shard must
+	// be hot for this many windows in a row, or behind for two, or both hot and behind in one.
+	hotWindows = 6
+	// A shard is behind if it has this backlog, at which writes are refused.
+	behindBacklog = 250 * time.Millisecond
+	// After a spread, the writers are given this long to hear of it.
+	cooldown = 2 * time.Second
+	// maxSpreads bounds a shard's spreads, since every fetch carries them.
+	maxSpreads = 64
+)
+
+// Ingest is what the detector needs of an [ingest.Ingester].
+type Ingest interface {
+	Lag() freshness.Lag
+	Backlog() time.Duration
+	SourceWrites() uint64
+	Announce()
+}
+
+// Options says how many changes, and how many queries, a second make a hotspot.
+type Options struct{ HotRate, HotReads int }
+
+// Detector watches one leader's load.
+type Detector struct {
+	state   *state.State
+	env     shard.Env
+	log     *state.Proposer
+	ingest  Ingest
+	options Options
+
+	window window
+	// For how many windows in a row the shard has been hot, and behind.
+	hot, behind int
+	relays      map[string]uint32 // by value
+	coolAt      time.Duration
+}
+
+// window is what the shard has been asked to do lately.
+type window struct {
+	// As of its start: the time, the sum of the sources' LSNs, and whether the shard's lag was healthy.
+	start        time.Duration
+	sourceWrites uint64
+	healthy      bool
+
+	changes int
+	// Deletes are not counted by value, since a delete goes where its entry is, however widely the value is spread afterwards.
+	puts, reads heavyHitters
+}
+
+// New makes the Detector of a term.
+func New(s *state.State, env shard.Env, log *state.Proposer, ingest Ingest, options Options) *Detector {
+	return &Detector{state: s, env: env, log: log, ingest: ingest, options: options}
+}
+
+// NoteChanges counts mutations that have arrived.
+func (d *Detector) NoteChanges(mutations []*wire.Mutation) {
+	d.window.changes += len(mutations)
+	for _, change := range mutations {
+		if change.Op == wire.Mutation_PUT {
+			d.window.puts.add(change.Key[:change.SortAt], 1)
+		}
+	}
+}
+
+// NoteReads counts queries for a value.
+func (d *Detector) NoteReads(value []byte, queries int) { d.window.reads.add(value, queries) }
+
+// Relays returns over how many relays clients should send a value's queries.
+func (d *Detector) Relays(value []byte) uint32 { return d.relays[string(value)] }
+
+// Tick ends the window and acts on it, if it is time.
+func (d *Detector) Tick() {
+	now := d.env.Now()
+	length := now - d.window.start
+	if length < windowLength || d.state.Unique() {
+		return
+	}
+	d.hot = streak(d.hot, float64(d.window.changes) >= float64(d.options.HotRate)*length.Seconds())
+	d.behind = streak(d.behind, d.ingest.Backlog() > behindBacklog)
+	sourceWrites := d.ingest.SourceWrites()
+	// A shard that is catching up sees old writes at any speed, so its counts say nothing of the load.
+	telling := d.window.sourceWrites > 0 && d.window.healthy && length < 2*windowLength
+	if telling && now >= d.coolAt && !d.state.Index.Definition.NoSpreading {
+		d.spreadHotValues(length, sourceWrites-d.window.sourceWrites)
+	}
+	d.relays = d.relaysNeeded(length)
+	d.window = window{start: now, sourceWrites: sourceWrites, healthy: d.ingest.Lag() < freshness.Lag(ingest.HealthyLag)}
+}
+
+func streak(length int, goesOn bool) int {
+	if goesOn {
+		return length + 1
+	}
+	return 0
+}
+
+// spreadHotValues spreads the values that cause half of the shard's changes, if the shard is strained.
+func (d *Detector) spreadHotValues(length time.Duration, tableWrites uint64) {
+	hotChanges := float64(d.options.HotRate) * length.Seconds()
+	for _, c := range d.window.puts {
+		changes := 2 * float64(c.count) // Each new entry will be deleted again.
+		// This is how many shards of average load the value would fill, if every write to the table reached the index.
+		shards := changes / float64(tableWrites) * float64(len(d.state.Index.Ranges))
+		// When all shards are behind, only a value that stands out gains by being spread.
+		strained := d.hot >= hotWindows || d.hot > 0 && d.behind > 0 || d.behind >= 2 && shards >= 2
+		if !strained || 2*changes < float64(d.window.changes) || !d.state.IsFirstBucket(c.value) {
+			continue
+		}
+		// At this width no bucket is near hot, nor above the average.
+		width := float64(d.state.Width(c.value)) * max(4*changes/hotChanges, 1.5*shards)
+		d.spread(c.value, uint32(math.Ceil(min(width, math.MaxUint16))), func(*api.Error) {})
+		d.coolAt = d.env.Now() + cooldown
+	}
+}
+
+// relaysNeeded leaves each relay at most half of a hot rate. A value keeps its relays until it falls below that.
+func (d *Detector) relaysNeeded(length time.Duration) map[string]uint32 {
+	relays := map[string]uint32{}
+	for _, c := range d.window.reads {
+		halves := 2 * float64(c.count) / length.Seconds() / float64(d.options.HotReads)
+		if halves >= 2 || halves >= 1 && d.Relays(c.value) > 0 {
+			relays[string(c.value)] = uint32(min(math.Ceil(halves), float64(len(d.state.Index.Ranges)-1)))
+		}
+	}
+	return relays
+}
+
+// Declare spreads a value because an operator says so.
+func (d *Detector) Declare(req *shard.Request, spread *api.Spread) {
+	if d.state.Unique() || !d.state.IsFirstBucket(spread.Value) {
+		req.Fail(api.Errorf(api.Error_INVALID, "index %q cannot spread this value: a unique value is never spread", d.state.Index.Name))
+		return
+	}
+	d.spread(spread.Value, spread.Width, func(err *api.Error) { req.Reply(&wire.Reply{Error: err}) })
+}
+
+// spread logs a wider spread, and only then lets the writers hear of it.
+func (d *Detector) spread(value []byte, width uint32, done func(*api.Error)) {
+	width = min(width, uint32(len(d.state.Index.Ranges)))
+	before := d.state.Width(value)
+	switch {
+	case int(width) <= before:
+		done(nil)
+	case before == 1 && len(d.state.Spreads()) >= maxSpreads:
+		done(api.Errorf(api.Error_INVALID, "shard %d already has %d spread values, which is the limit", d.state.ID, maxSpreads))
+	default:
+		d.env.Log().Info("spreading a hot value", "width", width)
+		d.log.Propose(&wire.IndexCommand{Spread: &api.Spread{Value: value, Width: width}}, func(any) {
+			d.ingest.Announce()
+			done(nil)
+		})
+	}
+}

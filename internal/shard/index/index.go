@@ -1,0 +1,80 @@
+// Package index is an index shard: the entries of some values, kept in agreement with the base shards of their table.
+//
+// It promises that a value of a unique index has one owner (P2), that a page reflects its tokens (P3), holds
+// no row that has stopped matching (P4) and says how far behind it may be (P5), and that a new index answers
+// nothing before it covers every source (P6).
+//
+// This package only puts the parts together, once for a leader and once for a follower, and gives each request to its part:
+//
+//	state      what is replicated; the other parts can only read it, and propose commands
+//	query      pages and lookups, on any replica
+//	ingest     the leader's: fetching changes, tokens, lag, leases and leave marks
+//	unique     the leader's: claims, and validating a unique build
+//	hotspot    the leader's: finding the values that need spreading, or relays
+//	topn       the ends of often-read values, in memory
+//	freshness  lag, without synchronized clocks
+package index
+
+import (
+	"cmp"
+	"io"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/hotspot"
+	"github.com/ledgerline/ledgerline/internal/shard/index/query"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+)
+
+// Options may be left zero.
+type Options struct {
+	// MaxChangesPerSecond limits what each shard takes in, to stand in for a slow machine.
+	MaxChangesPerSecond int
+	// HotRate is how many changes a second make a shard spread the value that causes them.
+	HotRate int
+	// HotReads is how many queries a second get a value relays.
+	HotReads int
+	// MaxBucketRows may be lowered, so that even the buckets of a small value have to be asked twice.
+	MaxBucketRows int
+	// CacheBytes bounds what a unique index keeps in memory of the values last asked for, and another index's top-N cache.
+	CacheBytes cache.Size
+}
+
+func (o Options) forQueries() query.Options {
+	return query.Options{HotReads: o.HotReads, MaxBucketRows: o.MaxBucketRows}
+}
+
+// machine is the shard.Machine of one replica.
+type machine struct {
+	replicated *state.Machine
+	options    Options
+}
+
+// Open makes an index shard's machine.
+func Open(id uint32, space kv.Space, saved []byte, options Options) shard.Machine {
+	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/2, hotspot.DefaultHotRate)
+	options.HotReads = cmp.Or(options.HotReads, hotspot.DefaultHotReads)
+	options.MaxBucketRows = cmp.Or(options.MaxBucketRows, schema.MaxLimit)
+	return &machine{replicated: state.Open(id, space, saved, options.CacheBytes), options: options}
+}
+
+func (m *machine) Begin(uint64) {}
+
+func (m *machine) Apply(command []byte) any { return m.replicated.Apply(command) }
+
+func (m *machine) State() []byte { return m.replicated.Save() }
+
+func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
+
+func (m *machine) Lead(term shard.Term) shard.Leader {
+	return newLeader(m.replicated.State, term, m.options)
+}
+
+func (m *machine) Read(env shard.Replica) shard.Reader {
+	s := m.replicated.State
+	queries := query.NewFollower(s, env, newFollowerView(s, env), m.options.forQueries())
+	m.replicated.OnFeed = queries.NoteVisible
+	return follower{queries}
+}

@@ -1,0 +1,70 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Every source of a build sends to every shard, and none of them knows what the
+// others do. So a shard paces them all. It counts the time in which any chunk is
+// on its way through the log, which grows when the leader, a follower or the
+// network is busy, and gives each source a time for its next chunk such that
+// this is a fixed share of all time, however many sources there are.
+
+const (
+	// Chunks may keep the log busy for this percentage of the time: while the table
+	// is being written to, and while it is not but may still be read.
+	inUsePercent = 25
+	quietPercent = 75
+	inUseFor     = time.Second
+	// A longer wait was a fault, and says nothing of what a chunk costs.
+	maxChunkCost = 250 * time.Millisecond
+)
+
+// pace is a rate limiter whose currency is the log's time.
+type pace struct {
+	open    int           // chunks that are proposed and not yet applied
+	counted time.Duration // their time has been counted up to here
+	freeAt  time.Duration // when the pauses handed out so far are over
+	// Some source's log has grown lately, whether or not that changed this shard.
+	inUseUntil time.Duration
+}
+
+func (p *pace) begin(now time.Duration) {
+	p.open++
+	if p.open == 1 {
+		p.counted = now
+	}
+}
+
+// end returns how long the chunk's source should wait.
+func (p *pace) end(now time.Duration) time.Duration {
+	cost := min(now-p.counted, maxChunkCost)
+	p.open--
+	p.counted = now
+	percent := time.Duration(quietPercent)
+	if now < p.inUseUntil {
+		percent = inUsePercent
+	}
+	p.freeAt = max(p.freeAt, now-cost) + cost*100/percent
+	return p.freeAt - now
+}
+
+// TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
+func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk) {
+	in.pace.begin(in.term.Now())
+	in.log.Propose(&wire.IndexCommand{Source: uint32(source), Chunk: chunk}, func(any) {
+		failpoint.Hit("chunk-applied")
+		pause := in.pace.end(in.term.Now())
+		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds())}}})
+		if chunk.Done {
+			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.
+			s := in.sources[source]
+			s.refreshAt = 0
+			in.awaitLSN(s, chunk.Lsn, &wait{done: func() {}})
+		}
+	})
+}

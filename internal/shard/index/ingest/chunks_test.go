@@ -1,0 +1,28 @@
+package ingest
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
+	const cost, length = 2 * time.Millisecond, time.Minute
+	for _, sources := range []int{1, 30, 3000} {
+		p := pace{inUseUntil: 2 * length}
+		var now, busy time.Duration
+		due := make([]time.Duration, sources)
+		for now < length {
+			next := slices.Index(due, slices.Min(due))
+			now = max(now, due[next])
+			p.begin(now)
+			if now += cost; now > length/2 {
+				busy += cost
+			}
+			due[next] = now + p.end(now)
+		}
+		if percent := int(100 * busy / (length / 2)); percent < inUsePercent-2 || percent > inUsePercent+2 {
+			t.Errorf("%d sources took %d%% of the time", sources, percent)
+		}
+	}
+}

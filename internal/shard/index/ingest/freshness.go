@@ -1,0 +1,90 @@
+package ingest
+
+import (
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A source's leader answers a fetch with its last LSN, after a barrier. Once everything up to that
+// LSN is visible here, the entries hold all that the source had committed when the fetch was sent.
+// Lag counts from that time. So does a lease, in which the source promises to remove no entry
+// without first placing a leave mark on it.
+
+// fetchTime is when such a fetch was sent, and whether its answer granted a lease.
+type fetchTime struct {
+	sent  freshness.Instant
+	lease bool
+}
+
+// proven is what the fetches of one source have proved, or those of all.
+type proven struct {
+	current freshness.Instant // every change committed before this is visible
+	granted freshness.Instant // when the lease began
+}
+
+var nothingProven = proven{freshness.Never, freshness.Never}
+
+func (p *proven) leased(now freshness.Instant) bool {
+	return p.granted.Age(now) < freshness.Lag(wire.LeaseTime)
+}
+
+// prove must be called as the answer to a fetch becomes visible, and no sooner.
+func (in *Ingester) prove(s *source, fetched *fetchTime) {
+	invariant.Check(!fetched.lease || in.usesLeases(), "only an index whose rows are marked is granted a lease")
+	if fetched.sent.Monotonic > s.proven.current.Monotonic {
+		s.proven.current = fetched.sent
+	}
+	if fetched.lease && fetched.sent.Monotonic > s.proven.granted.Monotonic {
+		s.proven.granted = fetched.sent
+	}
+	in.overallOutdated = true
+}
+
+// provenForAll returns what holds for every source.
+func (in *Ingester) provenForAll() *proven {
+	if in.overallOutdated {
+		in.overallOutdated = false
+		in.overall = in.sources[0].proven
+		for _, s := range in.sources {
+			in.overall.current = freshness.Earliest(in.overall.current, s.proven.current)
+			in.overall.granted = freshness.Earliest(in.overall.granted, s.proven.granted)
+		}
+	}
+	return &in.overall
+}
+
+// Lag returns how far behind the visible entries may be. The source that has gone longest without a proof decides.
+func (in *Ingester) Lag() freshness.Lag { return in.provenForAll().current.Age(freshness.Now(in.term)) }
+
+func (in *Ingester) usesLeases() bool {
+	return !in.state.Unique() && !in.state.Index.Definition.CheckOnRead
+}
+
+// wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
+// It is also false while this shard's log stands still. The leader has then likely lost its majority,
+// so it could acknowledge no mark, and each new lease would hold writes up again.
+func (in *Ingester) wantsLease(s *source) bool {
+	lastProgress := min(max(s.proven.current.Monotonic, in.startedAt), in.queue.movedAt)
+	return in.usesLeases() && in.term.Now()-lastProgress < wire.LeaseTime
+}
+
+// leases is what one scan knows of them. It saves reading the clocks for each row, and usually finding each row's source.
+type leases struct {
+	now freshness.Instant
+	all bool // every source's lease holds
+}
+
+func (in *Ingester) leasesNow() leases {
+	now := freshness.Now(in.term)
+	return leases{now: now, all: in.provenForAll().leased(now)}
+}
+
+// trusts reports whether an entry is known to match its record: it is unmarked, and its source's lease holds.
+func (in *Ingester) trusts(e state.Entry, l leases) bool {
+	if in.marks.In(e.Key) != nil {
+		return false
+	}
+	return l.all || in.sources[in.state.SourceOf(e.RecordKey())].proven.leased(l.now)
+}

@@ -1,0 +1,196 @@
+// Package ingest keeps an index shard's leader up with its sources, the base shards of its table.
+// It fetches their changes, makes them visible to queries at once, and logs them a little later, in batches.
+// It takes the chunks of a backfill too, and holds the leases and leave marks that let a page skip checking its rows.
+// All that it owns lasts for one term.
+//
+// It promises that a wait for a token ends only when the visible entries reflect it (P3), that it trusts only rows
+// that still match (P4), and that the entries are never further behind than the lag that it reports (P5).
+//
+//	fetch.go      asking the sources for changes
+//	queue.go      the way of a change from the network to the log, and the backlog
+//	visible.go    reading changes that are not yet logged
+//	waits.go      waiting for a token, for the present, or for the log
+//	freshness.go  lag and leases
+//	marks.go      leave marks
+//	chunks.go     taking a backfill's chunks, and pacing their sources
+package ingest
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/shard/index/topn"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// saveInterval is how often a checkpoint is logged that has moved without any mutation here.
+const saveInterval = 5 * time.Second
+
+// Options may be left zero.
+type Options struct {
+	// MaxChangesPerSecond limits what the shard takes in, to stand in for a slow machine.
+	MaxChangesPerSecond int
+	// CacheBytes bounds the top-N cache.
+	CacheBytes cache.Size
+}
+
+// Listener hears of each mutation twice.
+type Listener interface {
+	// Received is called when mutations have first arrived.
+	Received(mutations []*wire.Mutation)
+	// Visible is called when scans have begun to reflect them, before any wait for them ends.
+	Visible(source int, mutations []*wire.Mutation)
+}
+
+// Ingester is one leader's side of keeping up with the sources.
+type Ingester struct {
+	state    *state.State
+	term     shard.Term
+	log      *state.Proposer
+	listener Listener
+	options  Options
+
+	sources []*source
+	queue   queue
+	cache   *topn.Cache
+	marks   state.Intents
+	pace    pace
+	flushes []flush
+
+	// overall is what holds for every source. It is worked out again when it is outdated and somebody asks.
+	overall         proven
+	overallOutdated bool
+
+	fetchesSent                    uint64
+	startedAt, announcedAt, saveAt time.Duration
+}
+
+// source is what the leader knows of one base shard. Its positions are LSNs of that shard.
+//
+// Invariant: the logged checkpoint <= proposed <= received, and visible <= received.
+// No change in (proposed, received] has a mutation here.
+type source struct {
+	position int
+	shard    uint32
+
+	received uint64 // every change up to here has arrived
+	visible  uint64 // scans reflect every change up to here
+	proposed uint64 // the checkpoint will be here once the queue has drained
+	queued   int    // batches in the queue that are not yet visible
+	// inStep says that no feed has been missed, so that the source's pushes follow on from what has arrived.
+	inStep bool
+	// behindSince is when the source first said that it has more than it sent, or 0.
+	behindSince time.Duration
+
+	// There is at most one fetch of each kind under way.
+	fetching, refreshing, fetchingForToken bool
+	refreshAt, pausedUntil                 time.Duration
+
+	proven   proven
+	waiters  []waiter  // in order of LSN
+	catchUps []catchUp // in order of time
+}
+
+// New makes the Ingester of a term. The state must be defined. Nothing is fetched before the first Tick.
+func New(s *state.State, term shard.Term, log *state.Proposer, listener Listener, options Options) *Ingester {
+	in := &Ingester{
+		state: s, term: term, log: log, listener: listener, options: options,
+		marks: state.NewIntents(len(s.Table.Ranges), false), overall: nothingProven, startedAt: term.Now(),
+	}
+	in.cache = topn.New(options.CacheBytes, in.scanVisible)
+	for i, r := range s.Table.Ranges {
+		at := s.Checkpoint(i)
+		in.sources = append(in.sources, &source{position: i, shard: r.Shard, received: at, visible: at, proposed: at, proven: nothingProven})
+	}
+	return in
+}
+
+// Tick logs what has arrived, and sends the fetches that are due.
+func (in *Ingester) Tick() {
+	now := in.term.Now()
+	in.tickQueue(now)
+	in.dropAbandonedFlushes()
+	if in.state.Lost() {
+		return
+	}
+	announceBacklog := in.queue.backlog > announceInterval && now-in.announcedAt >= announceInterval
+	if announceBacklog {
+		in.announcedAt = now
+	}
+	save := now >= in.saveAt
+	if save {
+		in.saveAt = now + saveInterval + time.Duration(in.term.Rand().Int64N(int64(saveInterval)))
+	}
+	for _, s := range in.sources {
+		s.dropAbandonedWaits()
+		if s.received > s.proposed && (save || in.buildAwaitsCheckpoint(s)) {
+			in.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received}, nil, true)
+		}
+		in.fetchIfNeeded(s)
+		if announceBacklog || now >= s.refreshAt {
+			in.refresh(s)
+		}
+	}
+}
+
+// buildAwaitsCheckpoint reports whether only a later checkpoint keeps the shard from covering a source.
+func (in *Ingester) buildAwaitsCheckpoint(s *source) bool {
+	return !in.state.Validated() && in.state.Scanned(s.position) && !in.state.Covers(s.position)
+}
+
+// Push takes a feed that a source has sent unasked.
+func (in *Ingester) Push(source int, feed *wire.Feed) { in.receive(in.sources[source], feed, nil) }
+
+// receive takes a feed, pushed or fetched. Feeds may come twice, late or not at all.
+// If this one proves that its source has nothing newer, fetched says when it was asked for.
+func (in *Ingester) receive(s *source, feed *wire.Feed, fetched *fetchTime) {
+	switch {
+	case feed.Trimmed:
+		s.inStep = false
+		if s.received < feed.Through && !in.state.Lost() {
+			in.term.Log().Warn("the index has fallen off a source's change log", "source", s.shard)
+			in.log.Propose(&wire.IndexCommand{Lost: true}, nil)
+			s.pausedUntil = in.term.Now() + fetchTimeout
+		}
+	case feed.After > s.received: // An earlier feed is missing.
+		s.inStep = false
+	case in.queue.full() || failpoint.SkipAt("index-feed", in.state.ID):
+		s.inStep = false
+		s.pausedUntil = in.term.Now() + failurePause
+	default:
+		in.accept(s, feed, fetched)
+	}
+	in.fetchIfNeeded(s)
+}
+
+// accept queues what is new in a feed that leaves no gap.
+func (in *Ingester) accept(s *source, feed *wire.Feed, fetched *fetchTime) {
+	in.noteMore(s, feed.More)
+	fresh := feed.Mutations
+	for len(fresh) > 0 && fresh[0].Version <= s.received {
+		fresh = fresh[1:]
+	}
+	if failpoint.Skip("index-mutations") {
+		fresh = nil // This makes the index drift from its table, for tests of verification.
+	}
+	s.received = max(s.received, feed.Through)
+	in.listener.Received(fresh)
+	mustLog := len(fresh) > 0 || in.state.HasClaimsBelow(s.position, feed.Resolved)
+	in.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received, Mutations: fresh, Resolved: feed.Resolved}, fetched, mustLog)
+	if invariant.On {
+		invariant.Check(in.state.Checkpoint(s.position) <= s.proposed && s.proposed <= s.received, "a checkpoint passes only changes that have arrived")
+		invariant.Check(s.visible <= s.received, "only changes that have arrived are visible")
+	}
+}
+
+// SourceWrites returns the sum of the sources' LSNs, as far as they have arrived. It grows by one with each write to the table.
+func (in *Ingester) SourceWrites() (sum uint64) {
+	for _, s := range in.sources {
+		sum += s.received
+	}
+	return sum
+}

@@ -1,0 +1,43 @@
+package ingest
+
+import (
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A leave mark says that a write may be about to remove an entry. It is not logged. It only limits what a
+// lease vouches for, and leases end with their leader's term, so it need last no longer. The source is told
+// which term that is, and grants a later one no lease until the marked attempt is decided (base/lease.go).
+
+// Mark places a leave mark, and acknowledges it after a barrier. Without the barrier a later leader
+// might hold a lease already, from an earlier leader of the source, and would never hear of the mark.
+func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
+	if req.Answered() {
+		return
+	}
+	if in.marks.Count() >= state.MaxIntents {
+		req.Fail(in.state.TooManyIntents(in.term.Rand()))
+		return
+	}
+	in.marks.Place(source, mark)
+	in.term.Barrier(req, func() {
+		failpoint.Hit("intent-placed")
+		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedInTerm{MarkedInTerm: in.term.Number()}})
+	})
+}
+
+// Marks returns how many leave marks there are.
+func (in *Ingester) Marks() int { return in.marks.Count() }
+
+// endMarks must be called as a feed becomes visible, and no sooner.
+func (in *Ingester) endMarks(s *source, feed *wire.Feed) {
+	if !in.marks.AnyFrom(s.position) {
+		return
+	}
+	for _, change := range feed.Mutations {
+		in.marks.End(s.position, change)
+	}
+	in.marks.EndBelow(s.position, feed.Resolved)
+}

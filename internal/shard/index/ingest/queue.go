@@ -1,0 +1,249 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// HealthyLag is the lag that P5 promises. A shard that is further behind is recovering from
+	// an outage. Holding writes back would not make it current, so it reports no backlog for that.
+	HealthyLag = 2 * time.Second
+
+	// Feeds are dropped while the queue holds more than this, and are fetched again later.
+	maxQueueBytes = 32 << 20
+	// A source that is behind is fetched from only while the queue holds less
+	// than this, so that catching up never looks like overload.
+	roomBytes = 256 << 10
+	// A shard whose log has not moved for this long is out of service, not overloaded.
+	stalledAfter = 3 * shard.TickInterval
+	// Admitted batches are proposed at the next tick, or when there are this many.
+	proposeAtBatches = 64
+	// This bounds the mutations that are admitted and not yet applied, since each uncached scan goes through them.
+	maxAdmittedMutations = 2048
+	// Up to this many mutations are no backlog, however slow the machine has just been.
+	minBacklogMutations = 32
+)
+
+// queue holds the feeds between the network and the log, in order of arrival. A batch waits, is admitted
+// within the shard's limits, is proposed, and leaves when it has been applied. It becomes visible when it is
+// admitted, or in a unique index when it leaves.
+//
+// Invariant: 0 <= proposed <= admitted <= len(batches). Each counts batches from the front.
+type queue struct {
+	batches            []*batch
+	proposed, admitted int
+	left               uint64 // how many batches have ever left
+
+	bytes, mutations  int
+	admittedMutations int
+	quota             float64 // mutations that may be admitted under Options.MaxChangesPerSecond
+
+	// backlog is how long a change that arrives now would wait. The sources slow their writes by it.
+	backlog  time.Duration
+	drained  int     // mutations applied since the last tick
+	rate     float64 // mutations a second, while there was a backlog
+	tickedAt time.Duration
+	movedAt  time.Duration // the last tick that saw the log move, or nothing wait for it
+}
+
+// batch is the new part of one feed.
+type batch struct {
+	source  *source
+	feed    *wire.Feed
+	fetched *fetchTime
+	mustLog bool // if not, it only keeps its place in line
+	bytes   int
+	arrived time.Duration
+}
+
+func (q *queue) full() bool { return q.bytes > maxQueueBytes }
+
+func (q *queue) hasRoom() bool {
+	return q.bytes < roomBytes && q.backlog < announceInterval || len(q.batches) == 0
+}
+
+func (q *queue) push(b *batch) {
+	q.batches = append(q.batches, b)
+	q.bytes += b.bytes
+	q.mutations += len(b.feed.Mutations)
+}
+
+func (q *queue) admitNext() *batch {
+	b := q.batches[q.admitted]
+	q.admitted++
+	q.admittedMutations += len(b.feed.Mutations)
+	q.quota -= float64(len(b.feed.Mutations))
+	return b
+}
+
+func (q *queue) pop() *batch {
+	invariant.Check(0 < q.proposed && q.proposed <= q.admitted && q.admitted <= len(q.batches), "a batch is admitted, then proposed, then applied")
+	b := q.batches[0]
+	q.batches[0] = nil
+	q.batches = q.batches[1:]
+	q.proposed--
+	q.admitted--
+	q.left++
+	q.bytes -= b.bytes
+	q.mutations -= len(b.feed.Mutations)
+	q.admittedMutations -= len(b.feed.Mutations)
+	q.drained += len(b.feed.Mutations)
+	q.movedAt = q.tickedAt
+	return b
+}
+
+// Backlog returns how long a change that arrives now would wait.
+func (in *Ingester) Backlog() time.Duration { return in.queue.backlog }
+
+// Proposing reports whether a mutation of a value has been proposed and not yet applied.
+func (in *Ingester) Proposing(value []byte) bool {
+	return slices.ContainsFunc(in.queue.batches[:in.queue.proposed], func(b *batch) bool {
+		return slices.ContainsFunc(b.feed.Mutations, func(change *wire.Mutation) bool { return bytes.HasPrefix(change.Key, value) })
+	})
+}
+
+func (in *Ingester) enqueue(s *source, feed *wire.Feed, fetched *fetchTime, mustLog bool) {
+	invariant.Check(mustLog || len(feed.Mutations) == 0, "every mutation is logged")
+	if !mustLog && s.queued == 0 {
+		in.endMarks(s, feed)
+		in.advance(s, feed.Through, fetched)
+		return
+	}
+	if mustLog {
+		s.proposed = feed.Through
+	}
+	in.queue.push(&batch{source: s, feed: feed, fetched: fetched, mustLog: mustLog, bytes: feed.SizeVT(), arrived: in.term.Now()})
+	s.queued++
+	in.admit()
+}
+
+// admit admits as many batches as the shard's limits allow.
+func (in *Ingester) admit() {
+	q := &in.queue
+	for q.admitted < len(q.batches) && q.admittedMutations < maxAdmittedMutations && (in.options.MaxChangesPerSecond == 0 || q.quota > 0) {
+		b := q.admitNext()
+		if !in.state.Unique() {
+			in.makeVisible(b)
+		}
+	}
+	if in.state.Unique() || q.admitted-q.proposed >= proposeAtBatches || q.admitted < len(q.batches) {
+		in.proposeAdmitted()
+	}
+}
+
+func (in *Ingester) proposeAdmitted() {
+	q := &in.queue
+	for ; q.proposed < q.admitted; q.proposed++ {
+		if b := q.batches[q.proposed]; b.mustLog {
+			in.log.Propose(&wire.IndexCommand{Source: uint32(b.source.position), Feed: b.feed}, in.applied)
+		}
+	}
+	in.popUnlogged()
+}
+
+// applied is called for each proposed feed, which is then at the front of the queue.
+func (in *Ingester) applied(followedOn any) {
+	if !followedOn.(bool) {
+		panic("a feed that this leader put in order left a gap")
+	}
+	in.pop()
+	in.popUnlogged()
+	if in.queue.admitted < len(in.queue.batches) {
+		in.admit()
+	}
+}
+
+func (in *Ingester) popUnlogged() {
+	for in.queue.proposed > 0 && !in.queue.batches[0].mustLog {
+		in.pop()
+	}
+}
+
+func (in *Ingester) pop() {
+	b := in.queue.pop()
+	if in.state.Unique() {
+		in.makeVisible(b)
+	} else if !b.source.inStep {
+		in.fetchIfNeeded(b.source)
+	}
+	in.endFlushes()
+}
+
+// noteMore keeps track of a backlog that waits at the source instead of here.
+func (in *Ingester) noteMore(s *source, more bool) {
+	if !more {
+		s.behindSince = 0
+		return
+	}
+	s.inStep = false
+	now, current := in.term.Now(), s.proven.current
+	if s.behindSince == 0 && current.Happened() && now-current.Monotonic < HealthyLag {
+		s.behindSince = now
+	}
+}
+
+func (in *Ingester) tickQueue(now time.Duration) {
+	q := &in.queue
+	elapsed := min(now-q.tickedAt, 4*shard.TickInterval).Seconds()
+	limit := float64(in.options.MaxChangesPerSecond)
+	q.quota = min(q.quota+limit*elapsed, 2*limit*shard.TickInterval.Seconds())
+	if q.proposed == 0 {
+		q.movedAt = now
+	}
+	in.admit()
+	in.proposeAdmitted()
+
+	if now-q.movedAt > stalledAfter {
+		in.skipStall(now)
+	} else {
+		in.estimateBacklog(now, elapsed)
+		q.drained = 0
+	}
+	q.tickedAt = now
+}
+
+// estimateBacklog goes by the age of the oldest batch while that is small, and then by the rate at which the queue drains.
+func (in *Ingester) estimateBacklog(now time.Duration, elapsedSeconds float64) {
+	q := &in.queue
+	q.backlog = 0
+	if q.mutations > minBacklogMutations {
+		q.backlog = max(now-q.batches[0].arrived-shard.TickInterval, 0) // A batch waits for one tick on purpose.
+	}
+	switch {
+	case q.backlog < shard.TickInterval || elapsedSeconds == 0:
+		q.rate = 0
+	case q.rate == 0:
+		q.rate = float64(q.drained) / elapsedSeconds
+	default:
+		q.rate += (float64(q.drained)/elapsedSeconds - q.rate) / 4
+	}
+	if q.backlog > announceInterval && q.rate > 0 {
+		q.backlog = time.Duration(float64(q.mutations) / q.rate * float64(time.Second))
+	}
+	for _, s := range in.sources {
+		if s.behindSince != 0 && now-s.behindSince < 2*HealthyLag && s.queued > 0 {
+			q.backlog = max(q.backlog, now-s.behindSince)
+		}
+	}
+}
+
+// skipStall keeps the time since the last tick out of the backlog. A leader that
+// has lost its majority must not hold writes back, neither then nor afterwards.
+func (in *Ingester) skipStall(now time.Duration) {
+	q := &in.queue
+	stalled := now - q.tickedAt
+	for _, b := range q.batches {
+		b.arrived = min(b.arrived+stalled, now)
+	}
+	for _, s := range in.sources {
+		s.behindSince = 0
+	}
+	q.backlog = 0
+	q.rate = 0
+}

@@ -1,0 +1,82 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A change is committed at its source before it is sent, so it is a fact the moment that it arrives.
+// It is visible to queries at once, and reaches this shard's log a little later, in a batch. A leader
+// that fails in between loses nothing: its successor fetches again from the logged checkpoint, and
+// until it has done so it has no lease and knows no lag.
+//
+// In a unique index only what is logged is visible, since that is what its claims are judged by.
+
+// Scan visits the visible entries in [lo, hi), which is what is left of a query's range.
+// A trusted entry is known to match its record now. The entries may lack their versions.
+func (in *Ingester) Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool) {
+	leases := in.leasesNow()
+	in.cache.Scan(p, lo, hi, func(e state.Entry) bool { return visit(e, in.trusts(e, leases)) })
+}
+
+// Prefetch returns the engine's reads for a query's first page, or nil.
+func (in *Ingester) Prefetch(p *schema.Plan) func(kv.Reader) { return in.cache.Prefetch(p) }
+
+func (in *Ingester) makeVisible(b *batch) {
+	s := b.source
+	for _, change := range b.feed.Mutations {
+		in.cache.Apply(change)
+	}
+	in.endMarks(s, b.feed)
+	s.queued--
+	in.listener.Visible(s.position, b.feed.Mutations)
+	in.advance(s, b.feed.Through, b.fetched)
+	if !s.inStep {
+		in.fetchIfNeeded(s)
+	}
+}
+
+// scanVisible merges the stored entries with the mutations that are visible but not yet applied.
+func (in *Ingester) scanVisible(lo, hi []byte, descending bool, visit func(state.Entry) bool) {
+	compare := bytes.Compare
+	if descending {
+		compare = func(a, b []byte) int { return bytes.Compare(b, a) }
+	}
+	unapplied := in.unapplied(lo, hi, compare)
+	going := true
+	visitUnapplied := func() {
+		change := unapplied[0]
+		unapplied = unapplied[1:]
+		going = change.Op == wire.Mutation_DELETE || visit(state.EntryOf(change))
+	}
+	in.state.Scan(lo, hi, descending, func(stored state.Entry) bool {
+		replaced := false
+		for going && len(unapplied) > 0 && compare(unapplied[0].Key, stored.Key) <= 0 {
+			replaced = bytes.Equal(unapplied[0].Key, stored.Key)
+			visitUnapplied()
+		}
+		going = going && (replaced || visit(stored))
+		return going
+	})
+	for going && len(unapplied) > 0 {
+		visitUnapplied()
+	}
+}
+
+// unapplied returns the last visible mutation of each key in [lo, hi) that the queue holds, in order of key.
+func (in *Ingester) unapplied(lo, hi []byte, compare func(a, b []byte) int) (changes []*wire.Mutation) {
+	for _, b := range slices.Backward(in.queue.batches[:in.queue.admitted]) {
+		for _, change := range slices.Backward(b.feed.Mutations) {
+			if change.Op != wire.Mutation_RELEASE && state.Within(change.Key, lo, hi) {
+				changes = append(changes, change)
+			}
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *wire.Mutation) int { return compare(a.Key, b.Key) })
+	return slices.CompactFunc(changes, func(a, b *wire.Mutation) bool { return bytes.Equal(a.Key, b.Key) })
+}

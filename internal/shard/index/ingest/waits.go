@@ -1,0 +1,162 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+)
+
+// A wait whose request has been answered is dropped at the next tick, so open requests bound all the lists here.
+
+// wait is one caller's wait for any number of sources.
+type wait struct {
+	req     *shard.Request // nil if the caller waits for as long as it takes
+	sources int            // how many it still waits for
+	done    func()
+}
+
+func (w *wait) abandoned() bool { return w.req != nil && w.req.Answered() }
+
+func (w *wait) arrive() {
+	w.sources--
+	if w.sources == 0 && !w.abandoned() {
+		w.done()
+	}
+}
+
+// waiter waits for one source's LSN.
+type waiter struct {
+	lsn uint64
+	// fetchesSent is the Ingester's, as of when the waiter came.
+	fetchesSent uint64
+	*wait
+}
+
+func compareLSN(w waiter, lsn uint64) int {
+	if w.lsn < lsn {
+		return -1
+	}
+	return 1
+}
+
+// catchUp waits for all that one source had committed at some time.
+type catchUp struct {
+	since time.Duration
+	*wait
+}
+
+// flush waits until so many batches have left the queue.
+type flush struct {
+	batches uint64
+	*wait
+}
+
+// Await calls done once the visible entries reflect some positions of the sources' logs, unless the request is answered first.
+func (in *Ingester) Await(req *shard.Request, positions []token.Position, done func()) {
+	if len(positions) == 0 {
+		if !req.Answered() {
+			done()
+		}
+		return
+	}
+	w := &wait{req: req, sources: 1, done: done}
+	for _, at := range positions {
+		source, _ := in.state.Source(at.Shard)
+		in.awaitLSN(in.sources[source], at.LSN, w)
+	}
+	if w.sources > 1 {
+		req.Late = func() *api.Error { return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand()) }
+	}
+	w.arrive()
+}
+
+// awaitLSN adds a source's LSN to a wait, unless it is visible already.
+func (in *Ingester) awaitLSN(s *source, lsn uint64, w *wait) {
+	if lsn <= s.visible {
+		return
+	}
+	w.sources++
+	at, _ := slices.BinarySearchFunc(s.waiters, lsn, compareLSN)
+	s.waiters = slices.Insert(s.waiters, at, waiter{lsn, in.fetchesSent, w})
+	in.fetchIfNeeded(s)
+}
+
+// CatchUp calls done once the visible entries reflect all that some holders' shards have committed by now.
+// If there is a request, the wait ends when that is answered.
+func (in *Ingester) CatchUp(req *shard.Request, holders []state.Holder, done func()) {
+	w := &wait{req: req, sources: len(holders), done: done}
+	for _, h := range holders {
+		s := in.sources[in.state.SourceOf(h.RecordKey())]
+		s.catchUps = append(s.catchUps, catchUp{in.term.Now(), w})
+		// Only a fetch that is sent at a later reading of the clock is known to have been sent after this call.
+		in.term.After(time.Microsecond, func() { in.fetchIfNeeded(s) })
+	}
+}
+
+// Flush calls done once all that is visible now has been applied, and so is in the log for every replica.
+func (in *Ingester) Flush(req *shard.Request, done func()) {
+	in.flushes = append(in.flushes, flush{in.queue.left + uint64(in.queue.admitted), &wait{req: req, sources: 1, done: done}})
+	in.proposeAdmitted()
+	in.endFlushes()
+}
+
+func (in *Ingester) endFlushes() {
+	for len(in.flushes) > 0 && in.flushes[0].batches <= in.queue.left {
+		f := in.flushes[0]
+		in.flushes = in.flushes[1:]
+		f.arrive()
+	}
+}
+
+func (in *Ingester) dropAbandonedFlushes() {
+	in.flushes = slices.DeleteFunc(in.flushes, flush.abandoned)
+}
+
+func (s *source) dropAbandonedWaits() {
+	if len(s.waiters)+len(s.catchUps) > 0 {
+		s.waiters = slices.DeleteFunc(s.waiters, waiter.abandoned)
+		s.catchUps = slices.DeleteFunc(s.catchUps, catchUp.abandoned)
+	}
+}
+
+// advance notes that a source's changes are visible up to an LSN, and wakes whoever waited for that.
+func (in *Ingester) advance(s *source, lsn uint64, fetched *fetchTime) {
+	if lsn > s.visible {
+		s.visible = lsn
+		in.pace.inUseUntil = in.queue.tickedAt + inUseFor
+	}
+	if fetched != nil {
+		in.prove(s, fetched)
+	}
+	for len(s.waiters) > 0 && s.waiters[0].lsn <= s.visible {
+		w := s.waiters[0]
+		s.waiters = s.waiters[1:]
+		w.arrive()
+	}
+	for len(s.catchUps) > 0 && s.catchUps[0].since < s.proven.current.Monotonic {
+		c := s.catchUps[0]
+		s.catchUps = s.catchUps[1:]
+		c.arrive()
+	}
+	if len(s.catchUps) > 0 {
+		in.term.After(0, func() { in.fetchIfNeeded(s) })
+	}
+}
+
+// refuteWaits fails the waits for LSNs beyond the source's last, which its leader gave after a barrier, in answer
+// to the fetch of that number. A real token's write had committed before its query came, so any leader that has passed
+// a barrier since then has it. About a waiter that came after the fetch was sent, the answer proves nothing.
+func (s *source) refuteWaits(last, fetch uint64) {
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+		refuted := w.lsn > last && w.fetchesSent < fetch
+		if refuted && w.req != nil {
+			w.req.Fail(api.Errorf(api.Error_INVALID, "a token names a write that shard %d does not have: pass tokens on exactly as writes returned them", s.shard))
+		}
+		return refuted
+	})
+}

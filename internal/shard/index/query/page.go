@@ -1,0 +1,118 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// MaxPageBytes is the size past which a page takes no further row.
+const MaxPageBytes = 2 << 20
+
+// page is rows in the query's order. If the plan asks for whole records,
+// a row's fields are the whole record, and its version is the record's.
+type page struct {
+	rows []state.Entry
+	more bool // if so, there is at least one row
+	lag  freshness.Lag
+}
+
+// order compares entry keys in the query's direction.
+func order(p *schema.Plan, a, b []byte) int {
+	if p.Descending {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}
+
+// sortDistinct sorts rows, and keeps each record once: it may have moved while the page was read.
+// It keeps one row beyond the limit, which shows that there are more.
+func sortDistinct(p *schema.Plan, rows []state.Entry) []state.Entry {
+	slices.SortFunc(rows, func(a, b state.Entry) int { return order(p, a.Key, b.Key) })
+	seen := make(map[string]bool, min(len(rows), p.Limit+1))
+	kept := rows[:0]
+	for _, row := range rows {
+		if len(kept) > p.Limit {
+			break
+		}
+		if !seen[string(row.RecordKey())] {
+			seen[string(row.RecordKey())] = true
+			kept = append(kept, row)
+		}
+	}
+	return kept
+}
+
+// cut ends the page at its limit, at its size, or at a horizon: the last key
+// that is known to have nothing unseen before it. A nil horizon is the end of the range.
+func (pg *page) cut(p *schema.Plan, horizon []byte) {
+	n, size := 0, 0
+	for n < len(pg.rows) && n < p.Limit && size < MaxPageBytes && (horizon == nil || order(p, pg.rows[n].Key, horizon) <= 0) {
+		size += len(pg.rows[n].Fields)
+		n++
+	}
+	pg.more = horizon != nil || n < len(pg.rows)
+	pg.rows = pg.rows[:n]
+}
+
+func (pg page) full(p *schema.Plan) bool {
+	return len(pg.rows) == p.Limit || sizeOf(pg.rows) >= MaxPageBytes
+}
+
+func sizeOf(rows []state.Entry) (size int) {
+	for _, row := range rows {
+		size += len(row.Fields)
+	}
+	return size
+}
+
+func (pg page) check(p *schema.Plan) {
+	invariant.Check(len(pg.rows) <= p.Limit, "a page keeps to its limit")
+	invariant.Check(!pg.more || len(pg.rows) > 0, "a page that has more has a row to go on from")
+	for i, row := range pg.rows {
+		invariant.Check(state.Within(row.Key, p.Lo, p.Hi), "a page's rows are within its range")
+		invariant.Check(i == 0 || order(p, pg.rows[i-1].Key, row.Key) < 0, "a page's rows are in order")
+	}
+}
+
+func (pg page) asAnswer(p *schema.Plan) *api.QueryReply {
+	if invariant.On {
+		pg.check(p)
+	}
+	answer := &api.QueryReply{LagMs: pg.lag.Milliseconds(), Records: make([][]byte, len(pg.rows))}
+	for i, row := range pg.rows {
+		answer.Records[i] = row.Fields
+		if p.Whole {
+			answer.Versions = append(answer.Versions, row.Version)
+		}
+	}
+	if pg.more {
+		answer.Cursor = p.Cursor(pg.rows[len(pg.rows)-1].Key)
+	}
+	return answer
+}
+
+func (pg page) asBucket() *wire.BucketReply {
+	b := &wire.BucketReply{More: pg.more, LagMs: pg.lag.Milliseconds()}
+	for _, row := range pg.rows {
+		b.Keys = append(b.Keys, row.Key)
+		b.RecordAts = append(b.RecordAts, uint32(row.RecordAt))
+		b.Records = append(b.Records, row.Fields)
+		b.Versions = append(b.Versions, row.Version)
+	}
+	return b
+}
+
+func pageOf(b *wire.BucketReply) page {
+	pg := page{more: b.More, lag: freshness.FromMilliseconds(b.LagMs), rows: make([]state.Entry, len(b.Keys))}
+	for i, key := range b.Keys {
+		pg.rows[i] = state.Entry{Key: key, RecordAt: int(b.RecordAts[i]), Version: b.Versions[i], Fields: b.Records[i]}
+	}
+	return pg
+}

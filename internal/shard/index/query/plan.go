@@ -1,0 +1,58 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+)
+
+// maxTokenBytes bounds the time that a query's tokens take on the lane. A token for every shard of the largest table has about 50 KB.
+const maxTokenBytes = 256 << 10
+
+// plan is a checked query, with the positions that its tokens name in this table.
+type plan struct {
+	*schema.Plan
+	// There is at most one for each source, so no query makes more waiters than there are sources.
+	positions []token.Position
+}
+
+func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (plan, *api.Error) {
+	checked, err := s.Schema.Plan(q)
+	if err != nil {
+		return plan{}, shard.AsError(err)
+	}
+	p := plan{Plan: checked}
+	size := 0
+	for _, text := range q.Tokens {
+		size += len(text)
+		if size > maxTokenBytes {
+			return plan{}, api.Errorf(api.Error_INVALID, "a query's tokens may have %d KB in all: keep only the latest, as a client's session does", maxTokenBytes>>10)
+		}
+		t, err := token.Parse(text)
+		if err != nil {
+			return plan{}, shard.AsError(err)
+		}
+		if t.Cluster != catalog.Cluster {
+			return plan{}, api.Errorf(api.Error_INVALID, "a token is from another cluster")
+		}
+		for _, at := range t.Positions {
+			if at.Table != s.Table.Id {
+				continue
+			}
+			if _, ok := s.Source(at.Shard); !ok {
+				return plan{}, api.Errorf(api.Error_INVALID, "a token names a shard that table %q does not have", s.Table.Name)
+			}
+			p.positions = append(p.positions, at)
+		}
+	}
+	// Only each source's highest position counts.
+	slices.SortFunc(p.positions, func(a, b token.Position) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.LSN, a.LSN)) })
+	p.positions = slices.CompactFunc(p.positions, func(a, b token.Position) bool { return a.Shard == b.Shard })
+	return p, nil
+}

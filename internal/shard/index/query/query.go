@@ -1,0 +1,206 @@
+// Package query answers an index's queries, on any replica of an index shard: pages of an ordinary
+// index, and lookups by a unique value. It changes nothing, and sees the entries through a [View].
+//
+// It promises that a page reflects its tokens (P3), holds no row that has stopped matching (P4) and says
+// how far behind it may be (P5), that a lookup is linearizable (P2), and that a build answers nothing before
+// it is complete (P6). A row that the View does not trust is checked at its record's base shard.
+//
+//	query.go     the way of a query
+//	plan.go      checking a query and its tokens
+//	lookup.go    lookups by a unique value
+//	scan.go      one bucket's rows, and checking them on read
+//	large.go     reading pages of large records one at a time
+//	scatter.go   scatter-gather over the buckets of a spread value
+//	coalesce.go  one answer for identical queries, and relays
+//	page.go      a page, and its forms on the wire
+package query
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// catalogPause is how often a query looks whether its node has heard that the index is ready.
+const catalogPause = 20 * time.Millisecond
+
+// View is the entries of an ordinary index, as one replica can offer them to pages.
+// Its owner must also tell [Server.NoteVisible] of every mutation.
+type View interface {
+	// Await calls read once Scan reflects some positions of the sources' logs. It also sees to it
+	// that the request is answered only after a barrier. If it cannot, it lets the request fail.
+	Await(req *shard.Request, positions []token.Position, read func())
+	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
+	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
+	// Lag returns how far behind Scan may be.
+	Lag() freshness.Lag
+	// Expensive reports whether pages cost so much at present that identical queries should be coalesced.
+	Expensive() bool
+}
+
+// Hotspots decides which values are read often enough to need relays.
+type Hotspots interface {
+	NoteReads(value []byte, queries int)
+	Relays(value []byte) uint32
+}
+
+// Options must all be set.
+type Options struct {
+	// HotReads is how many queries a second get a value relays.
+	HotReads int
+	// MaxBucketRows bounds the rows that a spread value's other buckets are first asked for.
+	MaxBucketRows int
+}
+
+// Server answers the queries at one replica. It must not outlive the timers of its Env.
+type Server struct {
+	state    *state.State
+	env      shard.Replica
+	view     View
+	hotspots Hotspots // nil on a follower
+	options  Options
+
+	windows windows
+	large   largeScans
+	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
+	watching  []*scan
+	spareRows []state.Entry // see recycle
+}
+
+// NewLeader makes the Server of a leader's term. It is called with Serve.
+func NewLeader(s *state.State, term shard.Replica, view View, hotspots Hotspots, options Options) *Server {
+	return &Server{state: s, env: term, view: view, hotspots: hotspots, options: options, windows: windows{}}
+}
+
+// NewFollower makes the Server of a replica for the times when it does not lead. It is called with TryServe.
+func NewFollower(s *state.State, env shard.Replica, view View, options Options) *Server {
+	return &Server{state: s, env: env, view: view, options: options, windows: windows{}}
+}
+
+func (s *Server) follower() bool { return s.hotspots == nil }
+
+// Serve answers a query from a client, from a relay, or from the first bucket of a spread value.
+func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
+	catalog := s.env.View()
+	if err := s.state.Refusal(catalog); err != nil {
+		if err.Code == api.Error_INDEX_NOT_READY && catalog.Version < req.CatalogVersion && !req.Answered() {
+			// The caller has heard that the index is ready, and this node soon will.
+			req.Late = func() *api.Error { return err }
+			s.env.After(catalogPause, func() { s.Serve(req, q) })
+		} else {
+			req.Fail(err)
+		}
+		return
+	}
+	p, err := newPlan(s.state, catalog, q)
+	switch {
+	case err != nil:
+		req.Fail(err)
+	case req.GetQuery() != nil && s.relayable(p):
+		s.relay(req, q, p)
+	case req.GetBucket() != nil:
+		s.serveBucket(req, p)
+	case !s.state.IsFirstBucket(p.Value):
+		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", s.state.ID))
+	default:
+		s.serveValue(req, q, p)
+	}
+}
+
+// TryServe answers a client's query on a follower, or returns false to leave it to the leader, as it does every refusal.
+// It always relays, and answers a lookup that finds its record. The rest needs a barrier, which costs a
+// follower a round trip to its leader, so it serves that only if the caller has asked for any replica.
+func (s *Server) TryServe(req *shard.Request, q *api.QueryRequest) bool {
+	catalog := s.env.View()
+	if !s.state.Defined() || s.state.Refusal(catalog) != nil {
+		return false
+	}
+	p, err := newPlan(s.state, catalog, q)
+	switch {
+	case err != nil:
+		return false
+	case s.relayable(p):
+		s.relay(req, q, p)
+	case req.AnyReplica && s.state.IsFirstBucket(p.Value):
+		s.serveValue(req, q, p)
+	case s.state.Unique():
+		return s.lookUpHit(req, p.Plan)
+	default:
+		return false
+	}
+	return true
+}
+
+// serveValue answers a query at its value's first bucket.
+func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
+	if s.state.Unique() {
+		s.lookUp(req, p.Plan) // A lookup is always current, so it need not wait for tokens.
+		return
+	}
+	if !s.follower() {
+		s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
+	}
+	width := s.state.Width(p.Value)
+	if len(p.positions) > 0 || width == 1 && !s.view.Expensive() {
+		s.servePage(req, q, p)
+		return
+	}
+	s.windows.coalesce(s.env, req, q, time.Duration(width)*windowPerBucket, func(merged *shard.Request, _ int) { s.servePage(merged, q, p) })
+}
+
+func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
+	s.view.Await(req, p.positions, func() {
+		s.scatterGather(req, q, p, func(whole page) {
+			answer := whole.asAnswer(p.Plan)
+			if !s.follower() {
+				answer.Relays = s.hotspots.Relays(p.Value)
+			}
+			s.reply(req, answer)
+			s.recycle(whole)
+		})
+	})
+}
+
+// serveBucket answers with this shard's part of a spread value's page.
+func (s *Server) serveBucket(req *shard.Request, p plan) {
+	s.view.Await(req, p.positions, func() {
+		s.scanBucket(req, p, func(part page) {
+			req.Reply(&wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}})
+			s.recycle(part)
+		})
+	})
+}
+
+func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
+	req.Reply(&wire.Reply{Follower: s.follower(), Result: &wire.Reply_Query{Query: answer}})
+}
+
+// readRecords reads records at their base shard. If it cannot, the query fails: a row is never left out for being hard to check.
+func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, done func(*wire.ReadReply)) {
+	call := &wire.Request{Op: &wire.Request_Read{Read: read}}
+	s.env.Call(s.state.Table.Ranges[source].Shard, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
+		switch {
+		case reply.Error.GetCode() == api.Error_SHARD_GONE: // The caller would take that to be said of this shard.
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "%s", reply.Error.Message))
+		case reply.Error != nil:
+			req.Fail(reply.Error)
+		case !req.Answered():
+			done(reply.GetRead())
+		}
+	})
+}
+
+// entryOf returns the entry that a record, as just read, should have. Version 0 says that the record is absent.
+func (s *Server) entryOf(doc []byte, version uint64, recordKey []byte) (schema.Entry, bool) {
+	if version == 0 {
+		return schema.Entry{}, false
+	}
+	e, ok, _ := s.state.Schema.Entry(doc, recordKey)
+	return e, ok
+}

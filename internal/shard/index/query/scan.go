@@ -1,0 +1,223 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// maxChecks bounds the rows that one round takes to be checked.
+	maxChecks    = 128
+	maxMovedRows = 2048
+	maxSpareRows = 256
+	// A scan first takes the records that it checks to be of this size, on average.
+	usualRecordBytes = 2 << 10
+)
+
+// scan is one bucket's page in the making. It goes in rounds: take the next entries, check at the
+// base shards those that might have stopped matching, and go on until the page is full or the range ends.
+//
+// It reserves memory for the records of a round before it asks for them, and a source sends no more
+// than that. If they prove larger, a new scan takes its place, with fewer of them in a round.
+type scan struct {
+	server *Server
+	req    *shard.Request
+	plan   plan
+	done   func(page)
+
+	lo, hi []byte // what is left of the range
+	// horizon is the last entry taken, or nil once the range has ended.
+	horizon []byte
+	// found holds the rows that are known to match. One that has moved may lie beyond the horizon.
+	found []state.Entry
+	// moved holds the entries that came into the part already read, while checks were under way.
+	moved []state.Entry
+	lag   freshness.Lag
+
+	calls    int  // under way
+	checks   int  // rows that the last round checked
+	unsorted bool // some row of found has come from a check
+	spare    int  // rows that the last round took beyond those that the page lacked
+	// recordBytes is the room for each record that is checked, and neededBytes what a source has asked for instead.
+	recordBytes, neededBytes int
+}
+
+// scanBucket makes a page of this shard's own rows. The View must have been awaited.
+func (s *Server) scanBucket(req *shard.Request, p plan, done func(page)) {
+	s.startScan(req, p, usualRecordBytes, done)
+}
+
+func (s *Server) startScan(req *shard.Request, p plan, recordBytes int, done func(page)) {
+	sc := &scan{server: s, req: req, plan: p, done: done, lo: p.Lo, hi: p.Hi, found: s.spareRows, recordBytes: recordBytes}
+	s.spareRows = nil
+	sc.round(p.Limit)
+	if sc.calls > 0 && len(p.positions) > 0 {
+		s.dropEndedScans()
+		s.watching = append(s.watching, sc)
+	}
+}
+
+// recycle keeps the list of a page that has been made into a reply, for the next scan.
+func (s *Server) recycle(pg page) {
+	if rows := pg.rows[:cap(pg.rows)]; len(rows) <= maxSpareRows {
+		clear(rows)
+		s.spareRows = rows[:0]
+	}
+}
+
+// NoteVisible must be called as the View begins to reflect a source's mutations. It keeps P3 across rounds: a token's
+// record may move from ahead of a scan to behind it, and would then be in no round, though it always matched.
+func (s *Server) NoteVisible(source int, mutations []*wire.Mutation) {
+	if len(s.watching) == 0 {
+		return
+	}
+	s.dropEndedScans()
+	from := s.state.Table.Ranges[source].Shard
+	for _, sc := range s.watching {
+		if slices.ContainsFunc(sc.plan.positions, func(at token.Position) bool { return at.Shard == from }) {
+			sc.noteMoved(mutations)
+		}
+	}
+}
+
+func (s *Server) dropEndedScans() {
+	s.watching = slices.DeleteFunc(s.watching, func(sc *scan) bool { return sc.calls == 0 || sc.req.Answered() })
+}
+
+func (sc *scan) noteMoved(mutations []*wire.Mutation) {
+	for _, change := range mutations {
+		if change.Op == wire.Mutation_PUT && state.Within(change.Key, sc.plan.Lo, sc.plan.Hi) && !state.Within(change.Key, sc.lo, sc.hi) {
+			sc.moved = append(sc.moved, state.EntryOf(change))
+		}
+	}
+	if len(sc.moved) > maxMovedRows {
+		sc.req.Fail(shard.Overloaded(sc.server.env.Rand(), "index %q changed too fast for this page to be checked", sc.server.state.Index.Name))
+	}
+}
+
+// round runs without a break, so the entries, their marks and leases, and the lag are all of one moment.
+func (sc *scan) round(want int) {
+	s := sc.server
+	if err := s.state.Refusal(s.env.View()); err != nil {
+		sc.req.Fail(err)
+		return
+	}
+	sc.lag = max(sc.lag, s.view.Lag())
+	held := sizeOf(sc.found)
+	unchecked, size := sc.take(want)
+	unchecked = append(unchecked, sc.moved...)
+	sc.moved = nil
+	if !sc.req.Reserve(s.env.Rand(), held+size+len(unchecked)*sc.recordBytes) {
+		return
+	}
+	sc.checks = len(unchecked)
+	sc.calls = 1 // This one stands for the round itself, which so ends below if it has nothing to check.
+	sc.checkBySource(unchecked)
+	sc.callEnded()
+}
+
+// take goes through the next entries. It keeps the trusted ones, and returns the others and the size of all.
+func (sc *scan) take(want int) (unchecked []state.Entry, size int) {
+	var last []byte
+	sc.horizon = nil
+	// An entry's included fields may trail its record, so they satisfy no filter.
+	needsRecord := sc.plan.Whole || sc.plan.Filtered()
+	sc.server.view.Scan(sc.plan.Plan, sc.lo, sc.hi, func(e state.Entry, trusted bool) bool {
+		if want == 0 || len(unchecked) == maxChecks || max(size, len(unchecked)*sc.recordBytes) >= MaxPageBytes {
+			sc.horizon = last
+			return false
+		}
+		want--
+		last = e.Key
+		size += len(e.Fields)
+		if trusted && !needsRecord {
+			sc.found = append(sc.found, e)
+		} else {
+			unchecked = append(unchecked, e)
+			sc.recordBytes = max(sc.recordBytes, len(e.Fields)+usualRecordBytes/2) // A record has all that its entry has.
+		}
+		return true
+	})
+	if sc.plan.Descending {
+		sc.hi = last
+	} else {
+		sc.lo = append(last[:len(last):len(last)], 0)
+	}
+	return unchecked, size
+}
+
+// checkBySource makes one call to each source that has some of the entries' records.
+func (sc *scan) checkBySource(entries []state.Entry) {
+	sourceOf := sc.server.state.SourceOf
+	for len(entries) > 0 {
+		source := sourceOf(entries[0].RecordKey())
+		var keys [][]byte
+		others := entries[:0]
+		for _, e := range entries {
+			if sourceOf(e.RecordKey()) == source {
+				keys = append(keys, e.RecordKey())
+			} else {
+				others = append(others, e)
+			}
+		}
+		entries = others
+		sc.check(source, keys)
+	}
+}
+
+// check reads records, and keeps those that match now, wherever in the range that puts them.
+func (sc *scan) check(source int, keys [][]byte) {
+	sc.calls++
+	sc.unsorted = true
+	sc.server.readRecords(sc.req, source, &wire.Read{Keys: keys, RecordBytes: uint32(sc.recordBytes)}, func(read *wire.ReadReply) {
+		sc.neededBytes = max(sc.neededBytes, int(read.RecordBytes))
+		for i, doc := range read.Records {
+			now, indexed := sc.server.entryOf(doc, read.Versions[i], keys[i])
+			if !indexed || !state.Within(now.Key, sc.plan.Lo, sc.plan.Hi) || !sc.plan.Accepts(doc) {
+				continue
+			}
+			if !sc.plan.Whole {
+				doc = now.Fields
+			}
+			sc.found = append(sc.found, state.Entry{Key: now.Key, RecordAt: now.RecordAt, Version: read.Versions[i], Fields: doc})
+		}
+		if rest := keys[len(read.Records):]; len(rest) > 0 && sc.neededBytes == 0 {
+			sc.check(source, rest)
+		}
+		sc.callEnded()
+	})
+}
+
+// callEnded ends the round with its last call, and then delivers the page or starts the next round.
+func (sc *scan) callEnded() {
+	sc.calls--
+	if sc.calls > 0 {
+		return
+	}
+	if sc.neededBytes > 0 {
+		sc.server.scanAgain(largeScan{sc.req, sc.plan, max(sc.neededBytes, 2*sc.recordBytes), sc.done}, sc.checks)
+		return
+	}
+	p := sc.plan.Plan
+	if sc.unsorted {
+		sc.found = sortDistinct(p, sc.found)
+	}
+	pg := page{rows: sc.found, lag: sc.lag}
+	pg.cut(p, sc.horizon)
+	switch {
+	case sc.horizon == nil || pg.full(p):
+		sc.done(pg)
+	case p.Filtered():
+		sc.round(maxChecks)
+	default:
+		// Each refill takes twice as many spare rows, so a long stretch of stale ones costs few rounds.
+		missing := p.Limit - len(pg.rows)
+		sc.spare = min(max(missing/4, 2*sc.spare, 1), maxChecks)
+		sc.round(missing + sc.spare)
+	}
+}

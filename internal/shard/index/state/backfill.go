@@ -1,0 +1,100 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// During a backfill a source's entries come by two ways: in the chunks of its scan, and as changes from
+// its log. A change can overtake a chunk that was read before it, so a chunk's entry must not replace
+// anything newer. To look for that costs two reads. But a chunk reflects every change up to its LSN,
+// so only the few keys that were written at a later version need the look.
+
+const (
+	maxRecentWrites = 64
+	// Up to this many tombstones are deleted one by one, which spares the engine a range delete.
+	maxPointDeletes = 256
+)
+
+// recentWrites are the latest writes for a source that is being scanned. They are not replicated, and only save reads.
+//
+// Invariant: every write whose version is above forgotten is in the list.
+type recentWrites struct {
+	forgotten uint64
+	writes    []recentWrite
+}
+
+type recentWrite struct{ version, keyHash uint64 }
+
+func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
+	if m.Scanned(source) {
+		return // The chunk is late, and the tombstones that would tell which of its entries are stale are gone.
+	}
+	overtaken := m.recentWritesOf(source).noteChunk(chunk)
+	for _, e := range chunk.Entries {
+		invariant.Check(e.Version <= chunk.Lsn, "a chunk has no entry newer than the LSN at which it was read")
+		m.mutate(source, e, overtaken(e.Key))
+	}
+	if chunk.Done {
+		m.saved.ScanEnds[source] = chunk.Lsn + 1
+		m.dropTombstones(source)
+		delete(m.recent, source)
+	}
+}
+
+// recentWritesOf must be called before each of the source's writes.
+func (m *Machine) recentWritesOf(source int) *recentWrites {
+	if m.recent[source] == nil {
+		m.recent[source] = &recentWrites{forgotten: m.saved.Newest[source]}
+	}
+	r := m.recent[source]
+	if invariant.On {
+		newest := m.saved.Newest[source]
+		listed := slices.ContainsFunc(r.writes, func(w recentWrite) bool { return w.version == newest })
+		invariant.Check(listed || newest <= r.forgotten, "the newest write of a backfill is either listed or counted as forgotten")
+	}
+	return r
+}
+
+func (r *recentWrites) noteChange(change *wire.Mutation) {
+	if len(r.writes) == maxRecentWrites {
+		r.forgotten = max(r.forgotten, r.writes[0].version)
+		r.writes = slices.Delete(r.writes, 0, 1)
+	}
+	r.writes = append(r.writes, recentWrite{change.Version, schema.Hash(change.Key)})
+}
+
+// noteChunk returns a test for which of a chunk's keys may have something newer.
+func (r *recentWrites) noteChunk(chunk *wire.Chunk) (overtaken func(key []byte) bool) {
+	var later []uint64
+	for _, w := range r.writes {
+		if w.version > chunk.Lsn {
+			later = append(later, w.keyHash)
+		}
+	}
+	unknown := r.forgotten > chunk.Lsn
+	for _, e := range chunk.Entries {
+		r.forgotten = max(r.forgotten, e.Version)
+	}
+	return func(key []byte) bool { return unknown || later != nil && slices.Contains(later, schema.Hash(key)) }
+}
+
+func (m *Machine) dropTombstones(source int) {
+	lo, hi := tombstoneKey(nil, source, nil), tombstoneKey(nil, source+1, nil)
+	var found [][]byte
+	m.space.Scan(lo, hi, false, func(key, _ []byte) bool {
+		found = append(found, bytes.Clone(key))
+		return len(found) <= maxPointDeletes
+	})
+	if len(found) > maxPointDeletes {
+		m.space.DeleteRange(lo, hi)
+		return
+	}
+	for _, key := range found {
+		m.space.Delete(key)
+	}
+}

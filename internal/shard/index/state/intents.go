@@ -1,0 +1,93 @@
+package state
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// MaxIntents bounds a shard's intents, for the case that it is sent intents but gets no changes.
+const MaxIntents = 1 << 14
+
+// TooManyIntents is the refusal at that bound.
+func (s *State) TooManyIntents(rng *rand.Rand) *api.Error {
+	return shard.Overloaded(rng, "index %q has too many writes under way", s.Index.Name)
+}
+
+// Intents holds what writes have announced before they commit: a unique index's claims, or the leave marks
+// of another index's leader. An intent is never dropped for its age, since only its source's log can say
+// that its attempt is decided. Intents usually live for milliseconds, so they are kept in memory.
+type Intents struct {
+	unique bool
+	// A claim's slot is its value, since a value has at most one. A mark's slot is its entry's key.
+	bySlot   map[string]*wire.Intent
+	bySource [][]*wire.Intent
+}
+
+// NewIntents makes an empty set of claims if the index is unique, and otherwise one of marks.
+func NewIntents(sources int, unique bool) Intents {
+	return Intents{unique: unique, bySlot: map[string]*wire.Intent{}, bySource: make([][]*wire.Intent, sources)}
+}
+
+func (in *Intents) slot(intent *wire.Intent) []byte {
+	if in.unique {
+		return intent.Key[:intent.RecordAt]
+	}
+	return intent.Key
+}
+
+// In returns the intent in a slot, or nil.
+func (in *Intents) In(slot []byte) *wire.Intent { return in.bySlot[string(slot)] }
+
+// Count returns how many intents there are.
+func (in *Intents) Count() int { return len(in.bySlot) }
+
+// AnyFrom reports whether a source has an intent here.
+func (in *Intents) AnyFrom(source int) bool { return len(in.bySource[source]) > 0 }
+
+// Place adds an intent. A slot keeps the highest attempt that has asked for it, so that the end of an earlier one does not free it.
+func (in *Intents) Place(source int, intent *wire.Intent) {
+	slot := in.slot(intent)
+	old := in.In(slot)
+	if old == nil {
+		own := &wire.Intent{Key: bytes.Clone(intent.Key), RecordAt: intent.RecordAt, Attempt: intent.Attempt}
+		in.bySlot[string(slot)] = own
+		in.bySource[source] = append(in.bySource[source], own)
+	} else if old.Attempt.Before(intent.Attempt) {
+		old.Attempt = intent.Attempt
+	}
+}
+
+// End removes the intent on a mutation's entry, unless a later attempt placed it.
+func (in *Intents) End(source int, change *wire.Mutation) {
+	in.remove(source, func(i *wire.Intent) bool { return bytes.Equal(i.Key, change.Key) && !change.Attempt.Before(i.Attempt) })
+}
+
+// EndBelow removes the intents whose attempts are below their source's resolved watermark.
+func (in *Intents) EndBelow(source int, resolved *wire.Attempt) {
+	in.remove(source, func(i *wire.Intent) bool { return i.Attempt.Before(resolved) })
+}
+
+func (in *Intents) remove(source int, ended func(*wire.Intent) bool) {
+	in.bySource[source] = slices.DeleteFunc(in.bySource[source], func(i *wire.Intent) bool {
+		if !ended(i) {
+			return false
+		}
+		delete(in.bySlot, string(in.slot(i)))
+		return true
+	})
+}
+
+// asCommands returns the form in which claims are saved.
+func (in *Intents) asCommands() (all []*wire.IndexCommand) {
+	for source, intents := range in.bySource {
+		for _, i := range intents {
+			all = append(all, &wire.IndexCommand{Source: uint32(source), Intent: i})
+		}
+	}
+	return all
+}

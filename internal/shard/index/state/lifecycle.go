@@ -1,0 +1,46 @@
+package state
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// Validated reports whether the shard's own part of the build is complete: it covers
+// every source and, if the index is unique, has found no value with two holders.
+func (s *State) Validated() bool { return s.saved.Validated }
+
+// Lost reports whether a source has trimmed changes that the shard never got. The index must then be rebuilt.
+func (s *State) Lost() bool { return s.saved.Lost }
+
+// Retired reports whether the shard has logged that it will answer no more queries.
+func (s *State) Retired() bool { return s.saved.Retired }
+
+// Listed returns the build as a copy of the catalog has it, or nil.
+func (s *State) Listed(catalog *topology.View) *api.Index {
+	table := catalog.Table(s.Table.Id)
+	if table.GetDropping() {
+		return nil
+	}
+	return topology.Build(table, s.Index.Build)
+}
+
+// Leaving reports whether the catalog is taking the build away.
+// A copy that is too old to know of the shard says nothing about that.
+func (s *State) Leaving(catalog *topology.View) bool {
+	x := s.Listed(catalog)
+	return catalog.Shard(s.ID) != nil && (x == nil || x.State != api.Index_BUILDING && x.State != api.Index_READY)
+}
+
+// Refusal says why the shard answers no queries, or is nil (P6).
+// It needs the catalog, which alone knows whether the build's other shards are complete too.
+func (s *State) Refusal(catalog *topology.View) *api.Error {
+	switch {
+	case s.Retired() || s.Leaving(catalog):
+		return api.Errorf(api.Error_SHARD_GONE, "index %q has been dropped or replaced", s.Index.Name)
+	case s.Lost():
+		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q fell too far behind its table, and is being rebuilt", s.Index.Name)
+	case !s.Validated() || s.Listed(catalog).GetState() != api.Index_READY:
+		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built", s.Index.Name)
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The first byte of each key in the space.
+const (
+	tablePrefix     = 'd' // → api.Table
+	entryPrefix     = 'e' // + entry key → see Entry
+	tombstonePrefix = 't' // + source + entry key → version
+)
+
+// Machine is a State, and the only means of changing it.
+type Machine struct {
+	*State
+	// OnFeed, if set, hears of the mutations of each feed that has been applied. It must not keep the list.
+	OnFeed func(source int, mutations []*wire.Mutation)
+
+	recent map[int]*recentWrites // by source, while it is being scanned
+
+	// Scratch, so that applying a command allocates little.
+	key, value []byte
+	decoded    wire.IndexCommand
+}
+
+// Open makes a Machine from its space and the last result of Save, which is nil for a new shard.
+func Open(id uint32, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
+	m := &Machine{
+		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes)},
+		recent: map[int]*recentWrites{},
+	}
+	wire.MustDecode(m.saved, saved)
+	if stored := space.Get([]byte{tablePrefix}); stored != nil {
+		table := &api.Table{}
+		wire.MustDecode(table, stored)
+		m.adopt(table)
+	}
+	for _, c := range m.saved.Intents {
+		m.claims.Place(int(c.Source), c.Intent)
+	}
+	m.saved.Intents = nil
+	return m
+}
+
+// Save returns the part of the state that is kept in memory.
+func (m *Machine) Save() []byte {
+	m.saved.Intents = m.claims.asCommands()
+	encoded := wire.Encode(m.saved)
+	m.saved.Intents = nil
+	return encoded
+}
+
+// Apply carries out an encoded wire.IndexCommand. The result of a claim is a [Verdict].
+// That of a feed is a bool, which is false if it was refused for leaving a gap.
+func (m *Machine) Apply(command []byte) any {
+	c := &m.decoded
+	*c = wire.IndexCommand{}
+	wire.MustDecode(c, command)
+	source := int(c.Source)
+	switch {
+	case c.Feed != nil:
+		return m.applyFeed(source, c.Feed)
+	case c.Intent != nil:
+		return m.applyClaim(source, c.Intent, c.Vacant)
+	case c.Chunk != nil:
+		m.applyChunk(source, c.Chunk)
+	case c.Define != nil:
+		m.define(c.Define.CloneVT())
+	case c.Spread != nil:
+		m.widen(c.Spread)
+	case c.Validated:
+		invariant.Check(m.CoversAll(), "a build is validated only once its shard covers every source")
+		m.saved.Validated = true
+	case c.Lost:
+		m.saved.Lost = true
+	case c.Retired:
+		m.saved.Retired = true
+	default:
+		panic(fmt.Errorf("a command of index shard %d is %w", m.ID, wire.ErrUnknown))
+	}
+	return nil
+}
+
+func (m *Machine) define(table *api.Table) {
+	if m.Defined() {
+		return
+	}
+	m.space.Set([]byte{tablePrefix}, wire.Encode(table))
+	sources := len(table.Ranges)
+	m.saved.Checkpoints = make([]uint64, sources)
+	m.saved.ResolvedTerms = make([]uint64, sources)
+	m.saved.ResolvedSequences = make([]uint64, sources)
+	m.saved.ScanEnds = make([]uint64, sources)
+	m.saved.Newest = make([]uint64, sources)
+	m.adopt(table)
+	for _, frozen := range m.Index.Frozen {
+		if m.IsFirstBucket(frozen.Value) {
+			m.widen(frozen)
+		}
+	}
+}
+
+// adopt takes a definition, which is a table with this build as its only index.
+func (m *Machine) adopt(table *api.Table) {
+	m.Table = table
+	m.Index = table.Indexes[0]
+	m.Schema = schema.NewIndex(table, m.Index.Definition)
+	m.claims = NewIntents(len(table.Ranges), m.Unique())
+	m.sources = map[uint32]int{}
+	for i, r := range table.Ranges {
+		m.sources[r.Shard] = i
+	}
+}
+
+// applyFeed skips the changes that the checkpoint has passed. It refuses a feed that begins beyond it.
+func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
+	checkpoint := m.Checkpoint(source)
+	if feed.After > checkpoint {
+		return false
+	}
+	if invariant.On {
+		m.checkFeed(source, feed)
+	}
+	for _, change := range feed.Mutations {
+		if change.Version <= checkpoint {
+			continue
+		}
+		if !m.Scanned(source) {
+			m.recentWritesOf(source).noteChange(change)
+		}
+		m.mutate(source, change, change.Version < m.saved.Newest[source])
+		m.claims.End(source, change)
+		m.saved.Changes++
+	}
+	m.saved.Checkpoints[source] = max(checkpoint, feed.Through)
+	if m.resolved(source).Before(feed.Resolved) {
+		m.saved.ResolvedTerms[source] = feed.Resolved.Term
+		m.saved.ResolvedSequences[source] = feed.Resolved.Sequence
+		m.claims.EndBelow(source, feed.Resolved)
+	}
+	if m.OnFeed != nil {
+		m.OnFeed(source, feed.Mutations)
+	}
+	return true
+}
+
+func (m *Machine) checkFeed(source int, feed *wire.Feed) {
+	var last uint64
+	for _, change := range feed.Mutations {
+		invariant.Check(last <= change.Version && change.Version <= feed.Through, "a feed has its changes in order, and none beyond its end")
+		invariant.Check(m.SourceOf(change.Key[change.RecordAt:]) == source, "only a record's own shard changes its entries")
+		last = change.Version
+	}
+}
+
+// widen replaces the list instead of changing it, since fetches and reports carry it.
+func (m *Machine) widen(spread *api.Spread) {
+	invariant.Check(!m.Unique(), "a unique value is never spread")
+	if int(spread.Width) <= m.Width(spread.Value) {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(m.saved.Spreads), func(s *api.Spread) bool { return bytes.Equal(s.Value, spread.Value) })
+	m.saved.Spreads = append(others, spread.CloneVT())
+}

@@ -1,0 +1,122 @@
+// Package state is what an index shard replicates: its entries, a checkpoint for each source
+// (a base shard that feeds it), the claims on unique values, and the spreads of hot values.
+//
+// Only a [Machine] changes it, by applying logged commands. The shard's other parts get a [State],
+// which can only be read, and a [Proposer].
+//
+// It promises that the entries reflect exactly each source's changes up to that source's checkpoint,
+// and besides those only the chunks of a backfill; that an older version of an entry never replaces a
+// newer one; and that a claim is granted only if no other record holds its value (P2).
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// State is the replicated state of one replica, for reading.
+// A source is named by its position among the table's ranges.
+type State struct {
+	// ID is the shard's.
+	ID uint32
+	// These are nil until the definition has been applied, and never change afterwards.
+	Table  *api.Table
+	Index  *api.Index
+	Schema *schema.Index
+
+	space   kv.Space
+	saved   *wire.IndexState
+	claims  Intents
+	sources map[uint32]int // by shard id
+
+	// owners holds, by unique value, the version and key of its one entry, or nothing
+	// if it has none. It is not replicated, and only saves reads.
+	owners  *cache.Cache
+	scratch []byte
+}
+
+// Defined reports whether the shard has logged what it is an index of. Nothing else may be asked before.
+func (s *State) Defined() bool { return s.Table != nil }
+
+// Unique reports whether the index is a unique one.
+func (s *State) Unique() bool { return s.Index.Definition.Unique }
+
+// Source returns the position of a base shard, and whether the table has such a shard.
+func (s *State) Source(shard uint32) (source int, ok bool) {
+	source, ok = s.sources[shard]
+	return source, ok
+}
+
+// SourceOf returns the source that holds a record.
+func (s *State) SourceOf(recordKey []byte) int {
+	return topology.Locate(s.Table.Ranges, schema.Hash(recordKey))
+}
+
+// Checkpoint returns the LSN up to which the stored entries reflect a source. It only rises.
+func (s *State) Checkpoint(source int) uint64 { return s.saved.Checkpoints[source] }
+
+// resolved returns a source's resolved watermark: every attempt below it has been decided.
+func (s *State) resolved(source int) *wire.Attempt {
+	return &wire.Attempt{Term: s.saved.ResolvedTerms[source], Sequence: s.saved.ResolvedSequences[source]}
+}
+
+// Changes returns how many mutations the shard has ever applied from its sources' logs.
+func (s *State) Changes() uint64 { return s.saved.Changes }
+
+// Scanned reports whether the last chunk of a source's backfill has been applied.
+func (s *State) Scanned(source int) bool { return s.saved.ScanEnds[source] != 0 }
+
+// Covers reports whether a source has been scanned, and its checkpoint has reached its last chunk.
+func (s *State) Covers(source int) bool {
+	return s.Scanned(source) && s.Checkpoint(source) >= s.saved.ScanEnds[source]-1
+}
+
+// CoversAll reports whether the shard covers every source.
+func (s *State) CoversAll() bool {
+	for source := range s.Table.Ranges {
+		if !s.Covers(source) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsFirstBucket reports whether this shard is the one at which a value's queries begin.
+func (s *State) IsFirstBucket(value []byte) bool {
+	return schema.BucketShard(s.Index.Ranges, value, 0) == s.ID
+}
+
+// Spreads returns the spread values whose first bucket is here. The list is never changed, so a message may carry it.
+func (s *State) Spreads() []*api.Spread { return s.saved.Spreads }
+
+// Width returns over how many buckets a value is spread. Only its first bucket knows.
+func (s *State) Width(value []byte) int {
+	at := slices.IndexFunc(s.saved.Spreads, func(spread *api.Spread) bool { return bytes.Equal(spread.Value, value) })
+	if at < 0 {
+		return 1
+	}
+	return int(s.saved.Spreads[at].Width)
+}
+
+// Proposer logs a leader's commands.
+type Proposer struct {
+	term    shard.Term
+	scratch []byte
+}
+
+// NewProposer makes a Proposer for one term.
+func NewProposer(term shard.Term) *Proposer { return &Proposer{term: term} }
+
+// Propose logs a command. Unless it is nil, done gets the result of [Machine.Apply].
+func (p *Proposer) Propose(c *wire.IndexCommand, done func(result any)) {
+	p.scratch = wire.Append(p.scratch[:0], c)
+	p.term.Propose(p.scratch, done)
+}

@@ -1,0 +1,191 @@
+// Package topn is an index leader's top-N cache. Most queries want one end of a value: its newest rows or its
+// oldest. The cache keeps those ends in memory, for the values that were last asked for. Besides saving the
+// engine's seeks, that steps over the deleted keys of a queue once, instead of at every query.
+//
+// It promises to be exact, as long as it is told of every mutation: a scan through it visits what a scan without it would.
+package topn
+
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// MaxRows and MaxBytes bound what is kept of one end of one value.
+	MaxRows  = 128
+	MaxBytes = 64 << 10
+	// valueOverhead is what a value costs besides its rows.
+	valueOverhead = 256
+)
+
+// Scanner visits the entries in [lo, hi) without the cache.
+type Scanner func(lo, hi []byte, descending bool, visit func(state.Entry) bool)
+
+// Cache is bounded by two generations: when the young one is full, the old one
+// is dropped. A value in the old generation is dropped if it would have to grow.
+type Cache struct {
+	uncached   Scanner
+	young, old map[string]*ends
+	youngBytes int
+	limit      cache.Size
+}
+
+// ends are the two ends of one value, ascending and descending. Either may be nil.
+type ends [2]*top
+
+func (both *ends) bytes() (size int) {
+	for _, t := range both {
+		if t != nil {
+			size += cap(t.data)
+		}
+	}
+	return size
+}
+
+// New makes an empty cache.
+func New(limit cache.Size, uncached Scanner) *Cache {
+	return &Cache{uncached: uncached, young: map[string]*ends{}, limit: limit}
+}
+
+// Apply must be called for each mutation, at the moment when the Scanner begins to reflect it.
+func (c *Cache) Apply(change *wire.Mutation) {
+	if change.Op == wire.Mutation_RELEASE {
+		return
+	}
+	if change.SortAt == 0 { // A repair's delete does not say where its value ends.
+		*c = *New(c.limit, c.uncached)
+		return
+	}
+	value := change.Key[:change.SortAt]
+	both, young := c.young[string(value)]
+	if !young {
+		both = c.old[string(value)]
+	}
+	if both == nil {
+		return
+	}
+	before := both.bytes()
+	for _, t := range both {
+		if t != nil {
+			t.apply(change)
+		}
+	}
+	grown := both.bytes() - before
+	if young {
+		c.grow(grown)
+	} else if grown > 0 {
+		delete(c.old, string(value))
+	}
+}
+
+// grow counts more bytes in the young generation, which becomes the old one once it is full.
+func (c *Cache) grow(bytes int) {
+	c.youngBytes += bytes
+	if c.youngBytes > c.limit.Bytes()/2 {
+		c.old = c.young
+		c.young = map[string]*ends{}
+		c.youngBytes = 0
+	}
+}
+
+// topFor returns the end that a query starts from, or nil. It makes one only if the query starts at the value's very end.
+func (c *Cache) topFor(p *schema.Plan) *top {
+	side := 0
+	if p.Descending {
+		side = 1
+	}
+	both := c.young[string(p.Value)]
+	if both != nil && both[side] != nil {
+		return both[side]
+	}
+	end := keys.PrefixEnd(p.Value)
+	if p.Descending && !bytes.Equal(p.Hi, end) || !p.Descending && !bytes.Equal(p.Lo, p.Value) {
+		return nil
+	}
+	if both == nil {
+		both = c.promote(p.Value)
+	}
+	if both[side] == nil {
+		both[side] = &top{descending: p.Descending, lo: bytes.Clone(p.Value), hi: end}
+	}
+	return both[side]
+}
+
+// promote puts a value into the young generation.
+func (c *Cache) promote(value []byte) *ends {
+	both := c.old[string(value)]
+	if both == nil {
+		both = &ends{}
+	}
+	delete(c.old, string(value))
+	c.young[string(value)] = both
+	c.grow(valueOverhead + len(value) + both.bytes())
+	return both
+}
+
+// Scan visits the entries in [lo, hi), which is what is left of a query's range, and keeps
+// those that it had to read. The entries may lack their versions. They never change afterwards.
+func (c *Cache) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry) bool) {
+	t := c.topFor(p)
+	if t == nil {
+		c.uncached(lo, hi, p.Descending, visit)
+		return
+	}
+	for i := len(t.rows) - 1; i >= 0; i-- {
+		e := t.entry(t.rows[i])
+		if state.Within(e.Key, lo, hi) && !visit(e) {
+			return
+		}
+	}
+	c.scanBeyond(t, lo, hi, visit)
+}
+
+// scanBeyond visits the part of [lo, hi) that is not cached.
+func (c *Cache) scanBeyond(t *top, lo, hi []byte, visit func(state.Entry) bool) {
+	// The cached rows must have no gap, so they grow only if the scan starts right behind them.
+	adjoins, toTheEnd := bytes.Compare(hi, t.hi) >= 0, bytes.Compare(lo, t.lo) <= 0
+	if !t.descending {
+		adjoins, toTheEnd = toTheEnd, adjoins
+	}
+	lo, hi = t.uncachedPart(lo, hi)
+	if bytes.Compare(lo, hi) >= 0 {
+		return
+	}
+	before, growing, stopped := cap(t.data), adjoins, false
+	c.uncached(lo, hi, t.descending, func(e state.Entry) bool {
+		growing = growing && t.hasRoomFor(e)
+		if growing {
+			t.extend(e)
+		}
+		stopped = !visit(e)
+		return !stopped
+	})
+	if growing && !stopped && toTheEnd {
+		t.markComplete()
+	}
+	c.grow(cap(t.data) - before)
+}
+
+// Prefetch returns the engine's reads for a query's first page, or nil if the cache has all of it.
+// It leaves out the cached part of the range, which is where the engine has a queue's deleted keys.
+func (c *Cache) Prefetch(p *schema.Plan) func(kv.Reader) {
+	lo, hi, rows := p.Lo, p.Hi, p.Limit+1
+	if t := c.topFor(p); t != nil {
+		lo, hi = t.uncachedPart(lo, hi)
+		for _, r := range t.rows {
+			if state.Within(t.key(r), p.Lo, p.Hi) {
+				rows--
+			}
+		}
+	}
+	if rows <= 0 || bytes.Compare(lo, hi) >= 0 {
+		return nil
+	}
+	return state.PrefetchScan(lo, hi, p.Descending, rows)
+}

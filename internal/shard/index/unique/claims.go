@@ -1,0 +1,160 @@
+// Package unique is the part of a unique index's leader that keeps two records from sharing a value (P2).
+// It decides the claims that writes place before they commit, and validates a new build.
+// (Lookups are reads that any replica may serve, so they are in package query.)
+//
+// It promises that a claim is refused as a duplicate only if the value had another owner at some instant
+// of the call. If the shard that could tell is away, the claim runs out of time: the answer is never guessed.
+package unique
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// undecidedPause is how often an undecided claim's source is asked again, in case a push was lost.
+const undecidedPause = 5 * time.Millisecond
+
+// Ingest is what this package needs of an ingest.Ingester.
+type Ingest interface {
+	// CatchUp calls done once the entries reflect all that some holders' shards have committed by now.
+	CatchUp(req *shard.Request, holders []state.Holder, done func())
+	// Proposing reports whether a mutation of a value has been proposed and not yet applied.
+	Proposing(value []byte) bool
+}
+
+// Claims decides the claims of one term.
+type Claims struct {
+	state  *state.State
+	env    shard.Env
+	log    *state.Proposer
+	ingest Ingest
+	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
+	waiting map[string][]*waiter
+}
+
+type waiter struct {
+	woken bool
+	wake  func()
+}
+
+// NewClaims makes the Claims of a term.
+func NewClaims(s *state.State, env shard.Env, log *state.Proposer, ingest Ingest) *Claims {
+	return &Claims{state: s, env: env, log: log, ingest: ingest, waiting: map[string][]*waiter{}}
+}
+
+// Place answers a source's claim.
+func (c *Claims) Place(req *shard.Request, source int, claim *wire.Intent) {
+	switch {
+	case req.Answered():
+	case c.state.Claims() >= state.MaxIntents:
+		req.Fail(c.state.TooManyIntents(c.env.Rand()))
+	case c.refusesAll():
+		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
+	case len(c.state.Rivals(claim)) > 0:
+		// A rival may have let the value go, or may never have committed, and only its shard knows.
+		rivals := c.state.Rivals(claim)
+		c.ingest.CatchUp(req, rivals, func() { c.judge(req, source, claim, rivals) })
+	default:
+		c.propose(req, source, claim)
+	}
+}
+
+// refusesAll holds while a unique index that applications rely on cannot see every holder, or the build that it
+// replaces may still answer. The catalog alone is not enough: it may have given up on this build, or be an old copy.
+func (c *Claims) refusesAll() bool {
+	if c.state.Lost() {
+		return true
+	}
+	if !c.state.Index.Rebuild {
+		return false
+	}
+	catalog := c.env.View()
+	x := c.state.Listed(catalog)
+	// The catalog calls a unique rebuild ready only once those that it replaces are gone. A drop does not wait for that.
+	retiringAlone := x.GetState() == api.Index_RETIRING && len(topology.Replaced(catalog.Table(c.state.Table.Id), x)) == 0
+	return !c.state.Validated() || x.GetState() != api.Index_READY && !retiringAlone
+}
+
+func (c *Claims) propose(req *shard.Request, source int, claim *wire.Intent) {
+	c.log.Propose(&wire.IndexCommand{Source: uint32(source), Intent: claim, Vacant: c.vacant(valueOf(claim))}, func(result any) {
+		switch result.(state.Verdict) {
+		case state.Granted:
+			failpoint.Hit("intent-placed")
+			req.Reply(&wire.Reply{})
+		case state.Stale:
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the attempt has already been decided"))
+		case state.Blocked:
+			c.Place(req, source, claim)
+		}
+	})
+}
+
+// vacant reports whether a claim that is proposed now will find no entry for its value, which spares every follower
+// a read. Only this leader's commands can come before it, and once the build is validated only their feeds add entries.
+func (c *Claims) vacant(value []byte) bool {
+	return c.state.Validated() && len(c.state.EntriesOf(value)) == 0 && !c.ingest.Proposing(value)
+}
+
+// judge may be called at any time after the shard has caught up with the sources of some
+// holders. From then on, an entry of theirs shows an owner at some instant of the claim's call.
+func (c *Claims) judge(req *shard.Request, source int, claim *wire.Intent, caughtUp []state.Holder) {
+	if req.Answered() {
+		return
+	}
+	rivals := c.state.Rivals(claim)
+	for _, h := range rivals {
+		if !h.Claim && slices.ContainsFunc(caughtUp, func(b state.Holder) bool { return bytes.Equal(b.Key, h.Key) }) {
+			req.Fail(api.Errorf(api.Error_DUPLICATE, "another record has this value of unique index %q", c.state.Index.Name))
+			return
+		}
+	}
+	if len(rivals) == 0 {
+		c.Place(req, source, claim)
+		return
+	}
+
+	// The rival's own claim is undecided. Look again when the value changes, or start anew after a pause.
+	value := string(valueOf(claim))
+	w := &waiter{wake: func() { c.judge(req, source, claim, caughtUp) }}
+	c.waiting[value] = append(c.waiting[value], w)
+	askAgain := func() {
+		if !w.woken {
+			c.stopWaiting(value, w)
+			c.Place(req, source, claim)
+		}
+	}
+	c.env.After(undecidedPause, askAgain)
+}
+
+func (c *Claims) stopWaiting(value string, w *waiter) {
+	c.waiting[value] = slices.DeleteFunc(c.waiting[value], func(other *waiter) bool { return other == w })
+	if len(c.waiting[value]) == 0 {
+		delete(c.waiting, value)
+	}
+}
+
+// Wake lets the waiting claims see at once what some applied mutations have made of their values.
+func (c *Claims) Wake(mutations []*wire.Mutation) {
+	if len(c.waiting) == 0 {
+		return
+	}
+	for _, change := range mutations {
+		value := change.Key[:change.RecordAt]
+		waiters := c.waiting[string(value)]
+		delete(c.waiting, string(value))
+		for _, w := range waiters {
+			w.woken = true
+			w.wake()
+		}
+	}
+}
+
+func valueOf(claim *wire.Intent) []byte { return claim.Key[:claim.RecordAt] }

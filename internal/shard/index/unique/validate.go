@@ -1,0 +1,98 @@
+package unique
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+)
+
+// A unique build is not ready while any value has two holders. Once the shard covers every source,
+// claims see every holder, so no value can gain a second one. That is why one walk over the entries
+// is enough, though it goes in steps and writes go on meanwhile.
+
+// validateStep is how many entries are walked before the lane gets to do other work.
+const validateStep = 1024
+
+type validation struct {
+	state  *state.State
+	env    shard.Env
+	ingest Ingest
+	done   func([]*api.Duplicate)
+
+	next  []byte // the first value not yet walked
+	found []*api.Duplicate
+}
+
+// Validate looks for values that two records hold, and calls done with up to api.MaxListed of them.
+func Validate(s *state.State, env shard.Env, ingest Ingest, done func([]*api.Duplicate)) {
+	invariant.Check(s.CoversAll(), "a unique build is validated only once its claims see every holder")
+	v := &validation{state: s, env: env, ingest: ingest, done: done}
+	v.walk()
+}
+
+func (v *validation) walk() {
+	suspect, atEnd := v.step()
+	switch {
+	case atEnd || len(v.found) >= api.MaxListed:
+		v.done(v.found)
+	case suspect != nil:
+		v.examine(suspect)
+	default:
+		v.env.After(0, v.walk)
+	}
+}
+
+// step walks on, and stops early at a value that has two holders.
+func (v *validation) step() (suspect []byte, atEnd bool) {
+	var previous []byte
+	seen := 0
+	atEnd = true
+	v.state.Scan(v.next, nil, false, func(e state.Entry) bool {
+		value := e.Key[:e.RecordAt]
+		claim := v.state.ClaimOn(value)
+		seen++
+		switch {
+		case bytes.Equal(value, previous) || claim != nil && !bytes.Equal(claim.Key, e.Key):
+			suspect = value
+			v.next = keys.PrefixEnd(value)
+		case seen > validateStep:
+			v.next = value
+		default:
+			previous = value
+			return true
+		}
+		atEnd = false
+		return false
+	})
+	return suspect, atEnd
+}
+
+// examine looks at a value until it has one holder, or two that both really hold it:
+// entries that were there before the shard caught up with their sources, and are unchanged after.
+func (v *validation) examine(value []byte) {
+	before := v.state.Holders(value)
+	if len(before) < 2 {
+		v.env.After(0, v.walk)
+		return
+	}
+	v.ingest.CatchUp(nil, before, func() {
+		duplicate := &api.Duplicate{Match: keys.Document(v.state.Index.Definition.Partition, value)}
+		for _, h := range v.state.Holders(value) {
+			unchanged := slices.ContainsFunc(before, func(b state.Holder) bool { return b.Version == h.Version && bytes.Equal(b.Key, h.Key) })
+			if unchanged && !h.Claim {
+				duplicate.Keys = append(duplicate.Keys, keys.Document(v.state.Table.Key, h.RecordKey()))
+			}
+		}
+		if len(duplicate.Keys) < 2 {
+			v.env.After(undecidedPause, func() { v.examine(value) })
+			return
+		}
+		v.found = append(v.found, duplicate)
+		v.walk()
+	})
+}

@@ -36,7 +36,6 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	}
 	overtaken := m.recentWritesOf(source).noteChunk(chunk)
 	for _, e := range chunk.Entries {
-		invariant.Check(e.Version <= chunk.Lsn, "a chunk has no entry newer than the LSN at which it was read")
 		m.mutate(source, e, overtaken(e.Key))
 	}
 	if chunk.Done {

@@ -53,3 +53,4 @@ machines, and each file says how far to trust its own.
 - [simulation](simulation.md): the real code, from a seed.
 - [random-tables](random-tables.md): schemas and values drawn from the seed, beside the shop.
 - [benchmark-generator](benchmark-generator.md): a generator that checks every answer.
+- [sick-node-benchmark](sick-node-benchmark.md): delay, loss and slow disks that cost the calm seconds nearly nothing.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/illness"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
@@ -30,7 +31,7 @@ A wrong answer fails the run.`,
 	cmd.AddCommand(
 		newScenario("steady", "Run the mix at --rate").command((*bench.Cluster).Steady),
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
-		capacityCommand(), failoverCommand(), hotCommand(), backfillCommand(),
+		capacityCommand(), failoverCommand(), slowCommand(), hotCommand(), backfillCommand(),
 		churnCommand(), overloadCommand(), largeCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
 	)
 	return cmd
@@ -48,12 +49,18 @@ func newScenario(name, short string) *scenario {
 }
 
 func (s *scenario) command(run func(*bench.Cluster, context.Context) (*report.Result, error)) *cobra.Command {
+	return s.bind(func(cmd *cobra.Command) error {
+		return bench.Run(cmd.Context(), s.options, s.cluster, cmd.OutOrStdout(), cmd.ErrOrStderr(), run)
+	})
+}
+
+func (s *scenario) bind(run func(*cobra.Command) error) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   s.name + " [-- NODE FLAGS]",
 		Short: s.short,
 		RunE: func(cmd *cobra.Command, nodeFlags []string) error {
 			s.cluster.NodeFlags = append(s.cluster.NodeFlags, nodeFlags...)
-			return bench.Run(cmd.Context(), s.options, s.cluster, cmd.OutOrStdout(), cmd.ErrOrStderr(), run)
+			return run(cmd)
 		},
 	}
 	cmd.Flags().SortFlags = false
@@ -71,14 +78,29 @@ func capacityCommand() *cobra.Command {
 
 func failoverCommand() *cobra.Command {
 	var f bench.Failure
-	s := newScenario("failover", "Kill, then freeze, the busiest node at 60% of the capacity")
-	s.options.Duration = 20 * time.Second
+	s := newScenario("failover", "Kill, then freeze, the busiest node at 60% of the capacity, and bring it back")
+	s.options.Duration = 40 * time.Second
 	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Failover(ctx, f) })
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Faults, "faults", []string{"kill", "freeze"}, "one run for each")
 	flags.StringSliceVar(&f.Lost, "lost", nil, "with --addr: the names of the nodes that you will take away yourself")
-	flags.DurationVar(&f.At, "fault-at", 5*time.Second, "when the fault comes, from the start of the measured time")
+	flags.DurationVar(&f.At, "fault-at", 10*time.Second, "when the fault comes, from the start of the measured time")
+	flags.DurationVar(&f.Away, "away", 15*time.Second, "when the node returns, from the fault; 0 leaves the return unmeasured")
 	flags.IntVar(&f.TokenHolders, "token-holders", 5000, "users who write and then query with their token, once a second")
+	return cmd
+}
+
+func slowCommand() *cobra.Command {
+	var sickness bench.Sickness
+	s := newScenario("slow", "Make one node after another ill for --duration, at 60% of the capacity")
+	s.options.Duration = 15 * time.Second
+	cmd := s.bind(func(cmd *cobra.Command) error {
+		return bench.RunSlow(cmd.Context(), s.options, s.cluster, sickness, cmd.OutOrStdout(), cmd.ErrOrStderr())
+	})
+	flags := cmd.Flags()
+	flags.StringSliceVar(&sickness.Illnesses, "illness", illness.All, "which, in order; with --addr any names, for those that you cause yourself")
+	flags.DurationVar(&sickness.Calm, "calm", 10*time.Second, "the measured time before the first, which the rest is compared with")
+	flags.DurationVar(&sickness.Recovery, "recovery", 15*time.Second, "the measured time after each")
 	return cmd
 }
 

@@ -46,6 +46,8 @@ type ClusterOptions struct {
 	Credentials func(*client.Config) error `json:"-"`
 	// Binary is the ledgerline command. The default is this process's own.
 	Binary string `json:"-"`
+
+	beforeStart func(node int) error
 }
 
 // ClusterDefaults returns the cluster of docs/workloads.md.
@@ -152,9 +154,10 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 	}
 	c.local, err = local.Start(ctx, local.Config{
 		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, OwnCPUs: !c.ShareCPUs,
-		Cap:  local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
-		Args: func(int) []string { return c.NodeFlags },
-		Died: func(err error) { c.logf("%v", err) },
+		Cap:         local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
+		Args:        func(int) []string { return c.NodeFlags },
+		BeforeStart: c.beforeStart,
+		Died:        func(err error) { c.logf("%v", err) },
 	})
 	if err != nil {
 		remove()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Failure struct {
 	Lost []string
 	// At counts from the start of the measured time.
 	At time.Duration
+	// Away is how long the node stays away. If it is 0, the node returns after the run.
+	Away time.Duration
 	// Each token holder writes and queries once a second, or less often if that would be over half of the load.
 	TokenHolders int
 }
@@ -41,6 +44,9 @@ type Failure struct {
 func (c *Cluster) Failover(ctx context.Context, f Failure) (*report.Result, error) {
 	if f.At <= notice || f.At%time.Second != 0 || f.At+aftermath*time.Second > c.Duration {
 		return nil, fmt.Errorf("--fault-at must be whole seconds, over %v, and leave %d s of --duration", notice, aftermath)
+	}
+	if f.Away != 0 && (f.Away < aftermath*time.Second || f.Away%time.Second != 0 || f.At+f.Away+aftermath*time.Second > c.Duration) {
+		return nil, fmt.Errorf("--away must be 0, or whole seconds from %d on that leave %[1]d s of --duration after the return", aftermath)
 	}
 	if (c.local == nil) != (len(f.Lost) > 0) {
 		return nil, errors.New("--addr and --lost go together: name the nodes that you will take away, --fault-at after --start-at")
@@ -88,7 +94,8 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 		}
 		before, since := c.metrics(), time.Now()
 		fetches[0] = before.Since(first, fetchesMetric) / since.Sub(start).Seconds()
-		switch sleepUntil(ctx, at); fault {
+		sleepUntil(ctx, at)
+		switch fault {
 		case "kill":
 			c.local.Kill(victim)
 		case "freeze":
@@ -97,29 +104,43 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 		sleepUntil(ctx, at.Add(aftermath*time.Second))
 		took := time.Since(since).Seconds()
 		fetches[1] = c.metrics().Since(before, fetchesMetric) / took
-		return nil
+		if f.Away == 0 || !sleepUntil(ctx, at.Add(f.Away)) {
+			return nil
+		}
+		return c.bringBack(fault, victim)
 	}
 	result, err := c.measure(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	result.EventAt = int(f.At / time.Second)
+	result.EventAt = inSeconds(f.At)
+	if f.Away != 0 {
+		result.ReturnAt = inSeconds(f.At + f.Away)
+	}
 	failoverFigures(result)
 	result.Note("token_queries_per_s", float64(result.Ops[report.TokenList.String()].Count)/c.Duration.Seconds())
 	result.Note("fetches_per_s_before", fetches[0])
 	result.Note("fetches_per_s_after", fetches[1])
 	printFailover(result, c.Log)
 
-	switch fault {
-	case "":
+	if c.local == nil {
 		return result, nil
-	case "kill":
-		err = c.local.Restart(victim)
-	case "freeze":
-		c.local.Thaw(victim)
+	}
+	if f.Away == 0 {
+		err = c.bringBack(fault, victim)
 	}
 	c.calm(ctx)
 	return result, err
+}
+
+func (c *Cluster) bringBack(fault string, victim int) error {
+	switch fault {
+	case "kill":
+		return c.local.Restart(victim)
+	case "freeze":
+		c.local.Thaw(victim)
+	}
+	return nil
 }
 
 // busiest returns the node that uses the most CPU from now until then.
@@ -141,7 +162,6 @@ func failoverFigures(r *report.Result) {
 	for _, kind := range report.Lookups {
 		r.AtMost(kind.String()+"_p99_ms", next.Waits(kind).P99, 25)
 	}
-	r.AtMost("worst_second_p99_ms", next.WorstP99(report.Lookups...), 500)
 	r.AtMost("slowest_token_holder_ms", next.Waits(report.TokenOutcome).Max, 2000)
 	var apart, slow float64
 	for _, kind := range []report.Kind{report.LoginApart, report.ListApart, report.TokenListApart} {
@@ -153,10 +173,31 @@ func failoverFigures(r *report.Result) {
 		slow = max(slow, percent(w.Over(250*time.Millisecond), w.Count))
 	}
 	r.Note("failed_or_over_250ms_percent", slow)
-	r.AtMost("limits_hold_again_after_s", float64(r.Series.Cut(r.EventAt, len(r.Series)).Recovery()), 5)
+
+	// The last seconds before the fault are left out, since the nodes are questioned in them.
+	calm := r.Series.Cut(0, r.EventAt-inSeconds(notice))
+	r.Note("calm_lookup_p99_ms", lookupP99(calm))
+	judgeAftermath(r, "", calm, r.Series.Cut(r.EventAt, cmp.Or(r.ReturnAt, len(r.Series))))
+	if r.ReturnAt != 0 {
+		judgeAftermath(r, "return_", calm, r.Series.Cut(r.ReturnAt, len(r.Series)))
+	}
+}
+
+// judgeAftermath takes the seconds from one event to the next, or to the end.
+func judgeAftermath(r *report.Result, prefix string, calm, after report.Series) {
+	next := after.Cut(0, aftermath)
+	r.AtMost(prefix+"lookup_p99_times_calm", timesCalm(next, calm, report.Lookups), 2)
+	r.AtMost(prefix+"worst_second_p99_ms", next.WorstP99(report.Lookups...), 100)
+	r.AtMost(prefix+"limits_hold_again_after_s", float64(after.Recovery()), 3)
 }
 
 func printFailover(r *report.Result, out io.Writer) {
 	r.PrintSeconds(out, r.EventAt-1, r.EventAt+aftermath,
 		report.Login, report.List, report.TokenList, report.Create, report.Close, report.LoginApart, report.ListApart)
+	if r.ReturnAt != 0 {
+		fmt.Fprintln(out, "the node returns:")
+		back := *r
+		back.EventAt = r.ReturnAt
+		back.PrintSeconds(out, r.ReturnAt-1, r.ReturnAt+aftermath, report.Main...)
+	}
 }

@@ -8,7 +8,9 @@ import (
 )
 
 // The scenarios whose figures follow from the seconds alone.
-var figures = map[string]func(*report.Result){"failover": failoverFigures, "overload": overloadFigures, "churn": churnFigures}
+var figures = map[string]func(*report.Result){
+	"failover": failoverFigures, "slow": slowFigures, "overload": overloadFigures, "churn": churnFigures,
+}
 
 // Merge joins the files that the parts of a run wrote, and prints and saves the result.
 func Merge(paths []string, out io.Writer, json string, seconds bool) (*report.Result, error) {
@@ -24,10 +26,13 @@ func Merge(paths []string, out io.Writer, json string, seconds bool) (*report.Re
 	if err != nil {
 		return nil, err
 	}
-	if seconds {
+	switch {
+	case seconds:
 		result.PrintTimeline(out)
-	} else if result.Scenario == "failover" {
+	case result.Scenario == "failover":
 		printFailover(result, out)
+	case result.Scenario == "slow":
+		printSlow(result, out)
 	}
 	return result, publish(result, out, json, false)
 }

@@ -49,6 +49,9 @@ type Config struct {
 	// Args and Env, unless nil, add to node i's flags and environment at each start.
 	Args func(i int) []string
 	Env  func(i int) []string
+	// BeforeStart, unless nil, runs on the thread that then starts node i. The node inherits
+	// what it does to that thread, which is used for nothing else.
+	BeforeStart func(i int) error
 	// Died, unless nil, hears of each node that ends without being told to.
 	Died func(error)
 }
@@ -272,7 +275,11 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 	if err := c.cfg.Cap.confine(&n); err != nil {
 		return nil, fmt.Errorf("cap the memory of node %d: %w", i+1, err)
 	}
-	p, err := spawn(n, env, c.cfg.Died)
+	var before func() error
+	if c.cfg.BeforeStart != nil {
+		before = func() error { return c.cfg.BeforeStart(i) }
+	}
+	p, err := spawn(n, env, before, c.cfg.Died)
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
 	}

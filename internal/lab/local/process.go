@@ -30,7 +30,7 @@ type process struct {
 	gone   chan struct{}
 }
 
-func spawn(n Node, env []string, died func(error)) (*process, error) {
+func spawn(n Node, env []string, before func() error, died func(error)) (*process, error) {
 	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -47,8 +47,15 @@ func spawn(n Node, env []string, died func(error)) (*process, error) {
 		// The kernel kills the child when the thread that started it ends, so
 		// that thread stays here for as long as the child lives.
 		runtime.LockOSThread()
-		err := p.cmd.Start()
-		if started <- err; err != nil {
+		var err error
+		if before != nil {
+			err = before()
+		}
+		if err == nil {
+			err = p.cmd.Start()
+		}
+		started <- err
+		if err != nil {
 			return
 		}
 		_ = p.cmd.Wait()

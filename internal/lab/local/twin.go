@@ -28,7 +28,7 @@ func (c *Cluster) Clone(i int) (*Twin, error) {
 	n.Argv = append(slices.Clone(n.Argv), "--listen", n.GRPC, "--http", n.HTTP, "--dir", n.Dir)
 	t := &Twin{release: release}
 	if err = os.CopyFS(n.Dir, os.DirFS(original.Dir)); err == nil {
-		t.process, err = spawn(n, nil, nil)
+		t.process, err = spawn(n, nil, nil, nil)
 	}
 	if err != nil {
 		release()

@@ -97,7 +97,7 @@ func (r *Result) PrintSeconds(out io.Writer, from, to int, of ...Kind) {
 
 // PrintTimeline writes the p99 of the main kinds for every second.
 func (r *Result) PrintTimeline(out io.Writer) {
-	r.PrintSeconds(out, 0, len(r.Series), Login, List, TokenList, Create, Close, Update, Signup, Floor)
+	r.PrintSeconds(out, 0, len(r.Series), Main...)
 }
 
 func ms(wait float64) string {

@@ -18,8 +18,11 @@ type Result struct {
 	Seed     uint64 `json:"seed,omitempty"`
 	// Start is the first second's beginning, in seconds since 1970.
 	Start int64 `json:"start"`
-	// EventAt is the second at which a node was lost, or the load fell.
+	// EventAt is the second at which a node was lost or first fell ill, or the load fell.
 	EventAt int `json:"event_at,omitempty"`
+	// ReturnAt, unless 0, is the second at which the lost node came back.
+	ReturnAt int       `json:"return_at,omitempty"`
+	Episodes []Episode `json:"episodes,omitempty"`
 
 	// Operations per second: as scheduled, and as answered.
 	Offered float64 `json:"offered_rate"`
@@ -52,6 +55,14 @@ type Result struct {
 	Series  Series   `json:"series,omitempty"`
 	// Runs has every run of a scenario that makes several. The rest then repeats the one that counts.
 	Runs []*Result `json:"runs,omitempty"`
+}
+
+// Episode is an illness in the seconds [From, Cured), and the recovery in [Cured, To).
+type Episode struct {
+	Name  string `json:"name"`
+	From  int    `json:"from"`
+	Cured int    `json:"cured"`
+	To    int    `json:"to"`
 }
 
 // FloorWaits are the waits for a bare round trip, and the lookups' as multiples of them.
@@ -103,6 +114,16 @@ func (r *Result) AtMost(name string, value, goal float64) {
 // AtLeast adds a figure that has a lowest good value.
 func (r *Result) AtLeast(name string, value, goal float64) {
 	r.Figures = append(r.Figures, Figure{name, value, fmt.Sprintf(">= %g", goal), value < goal})
+}
+
+// Missed returns how many figures miss their goals.
+func (r *Result) Missed() (n int) {
+	for _, f := range r.Figures {
+		if f.Missed {
+			n++
+		}
+	}
+	return n
 }
 
 // AddWrong counts wrong answers.
@@ -158,7 +179,8 @@ func Merge(parts []*Result) (*Result, error) {
 	first := parts[0]
 	r := &Result{
 		Scenario: first.Scenario, Name: first.Name, Settings: first.Settings, Seed: first.Seed, Start: first.Start,
-		EventAt: first.EventAt, Audited: true, ErrorExamples: map[string]string{},
+		EventAt: first.EventAt, ReturnAt: first.ReturnAt, Episodes: first.Episodes,
+		Audited: true, ErrorExamples: map[string]string{},
 	}
 	for _, part := range parts {
 		if part.Scenario != r.Scenario || part.Seed != r.Seed || part.Start != r.Start {

@@ -50,10 +50,11 @@ const (
 	Operations = Visible
 )
 
-// The operations of the mix that read, and those that write.
+// The operations of the mix that read, those that write, and the kinds that are shown second by second.
 var (
 	Lookups = []Kind{Login, List, TokenList}
 	Writes  = []Kind{Create, Close, Update, Signup, ChangeEmail}
+	Main    = []Kind{Login, List, TokenList, Create, Close, Update, Signup, Floor}
 )
 
 var names = [kinds]string{

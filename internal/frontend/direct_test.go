@@ -155,8 +155,14 @@ func TestAFullStreamRefusesRequestsButAnswersPings(t *testing.T) {
 func fillWithGets(t *testing.T, host *heldHost, ask func(gets int) []*api.NativeReply) {
 	refused := ask(tooManyGets)
 	taken := tooManyGets - len(refused)
-	if len(refused) < 3 || taken < tooManyGets*9/10 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
+	// A get is also charged its own few bytes, and the connection has its buffers.
+	if len(refused) < 3 || taken < tooManyGets*98/100 {
 		t.Fatalf("%d of %d were taken", taken, tooManyGets)
+	}
+	for _, reply := range refused {
+		if reply.Error.GetCode() != api.Error_OVERLOADED {
+			t.Fatalf("got %v", reply)
+		}
 	}
 	host.answerAll(nil)
 	if replies := ask(1); len(replies) != taken {

@@ -113,20 +113,25 @@ func TestAClientThatDoesNotReadIsCutOffAndBlocksNobody(t *testing.T) {
 	g.ask(4 * testMemory / len(record))
 	host.answerWrites(record)
 	admitted(t, address).ask(0)
-	if n := g.ends(); n > 3*testMemory {
+	if n := g.ends(); n > testMemory {
 		t.Errorf("%d bytes were kept", n)
 	}
 }
 
 func TestAClientThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T) {
-	_, host, address := serveClients(t)
-	g, row := admitted(t, address), make([]byte, 256<<10)
-	pages := 4 * testMemory / len(row)
-	g.ask(pages)
-	host.answerAllWith(&wire.Reply{Result: &wire.Reply_Query{Query: &api.QueryReply{Records: [][]byte{row}}}})
-	replies := g.ask(0)
-	if len(replies) != pages || replies[0].Query == nil || replies[pages-1].Error.GetCode() != api.Error_OVERLOADED {
-		t.Errorf("got %d replies to %d requests, and the last says %v", len(replies), pages, replies[len(replies)-1].Error)
+	row := make([]byte, 256<<10)
+	for _, answer := range []*wire.Reply{
+		{Result: &wire.Reply_Query{Query: &api.QueryReply{Records: [][]byte{row}}}},
+		{Result: &wire.Reply_Get{Get: &api.GetReply{Record: row}}},
+	} {
+		_, host, address := serveClients(t)
+		g, reads := admitted(t, address), 4*testMemory/len(row)
+		g.ask(reads)
+		host.answerAllWith(answer)
+		replies := g.ask(0)
+		if len(replies) != reads || replies[0].SizeVT() < len(row) || replies[reads-1].Error.GetCode() != api.Error_OVERLOADED {
+			t.Errorf("got %d replies to %d requests, and the last says %v", len(replies), reads, replies[len(replies)-1].Error)
+		}
 	}
 }
 
@@ -176,7 +181,7 @@ func TestConnectionsThatHaveNotShakenHandsMakeWay(t *testing.T) {
 			admitted(t, address).ask(0)
 			first.ends()
 			if time.Since(began) >= ingress.StrangerTimeout {
-				t.Skip("the machine was too slow to tell making way from running out of time")
+				t.Error("the oldest stranger did not make way, but was kept until its time ran out")
 			}
 		})
 	}

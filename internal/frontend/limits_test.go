@@ -69,14 +69,18 @@ func TestAStreamWithTooManyBytesInFlightRefusesRequests(t *testing.T) {
 	host, stream := openDirect(t)
 	const size = 1 << 20
 	large := &api.NativeRequest{Shard: 2, Write: &api.WriteRequest{RequestId: make([]byte, size)}}
-	taken := 0
-	for ; len(ask(t, stream, 0, large)) == 0; taken++ {
-		if taken > share/size {
-			t.Fatal("more than the share was taken")
+	// Each is charged twice over, and a little more. The last must also have room to come in.
+	const taken = share/(2*size) - 2
+	for i := range taken {
+		if refused := ask(t, stream, 0, large); len(refused) != 0 {
+			t.Fatalf("request %d fits, but got %v", i, refused)
 		}
 	}
+	if refused := ask(t, stream, 0, large); len(refused) != 1 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
+		t.Fatalf("got %v", refused)
+	}
 	host.answerAll(nil)
-	if replies := ask(t, stream, 0, large); taken < share/size/3 || len(replies) != taken {
+	if replies := ask(t, stream, 0, large); len(replies) != taken {
 		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), taken)
 	}
 }

@@ -4,6 +4,9 @@
 // also times the shop's lookups, with and without each attack in turn:
 //
 //	go test ./test/hostile -run '^$' -bench . -benchtime 3x
+//
+// The shop is a process of its own. Given ten CPUs, the benchmark keeps it, the attackers
+// and each node to two of them, so that the attackers can reach the shop only through the nodes.
 package hostile
 
 import (
@@ -23,7 +26,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
-	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -39,7 +41,8 @@ const (
 type target struct {
 	testing.TB
 	*local.Cluster
-	operator, shop *client.Client
+	operator *client.Client
+	shop     *shop
 	// anonymous trusts the cluster, and has no certificate.
 	anonymous *tls.Config
 	catalog   *api.Delta
@@ -53,8 +56,8 @@ func must(tb testing.TB, err error) {
 	}
 }
 
-func start(tb testing.TB) *target {
-	c := &target{TB: tb, Cluster: localtest.Start(tb, local.Config{Binary: localtest.PlainBinary(tb), TLS: true})}
+func start(tb testing.TB, cpus seating) *target {
+	c := &target{TB: tb, Cluster: localtest.Start(tb, local.Config{Binary: localtest.PlainBinary(tb), TLS: true, Args: cpus.ofNode})}
 	c.anonymous = c.TLS()
 	c.anonymous.Certificates = nil
 	c.operator = c.dial(client.Config{TLS: c.TLS()})
@@ -76,7 +79,7 @@ func start(tb testing.TB) *target {
 		must(tb, err)
 	}
 	_, secret := c.key("orders", api.Grant_READ)
-	c.shop = c.dial(client.Config{TLS: c.anonymous, APIKey: secret})
+	c.shop = openShop(tb, shopConfig{c.Addresses(), c.CertsDir(), secret, cpus.ofShop()})
 	c.readCatalog()
 	return c
 }
@@ -97,39 +100,6 @@ func (c *target) key(table string, right api.Grant_Right) (name, secret string) 
 	return name, secret
 }
 
-// lookUp is a login or a merchant's page, by turns.
-func (c *target) lookUp(n int) error {
-	query, rows := &api.QueryRequest{Table: "orders", Index: "by_merchant", Match: record.Doc{}.With("merchant", record.Int(shopMerchant))}, orders
-	if n%2 == 0 {
-		query.Index, query.Match, rows = "by_email", record.Doc{}.With("email", record.Text(fmt.Sprint(n/2%orders))), 1
-	}
-	reply, err := c.shop.Query(c.Context(), query)
-	if err == nil && len(reply.Records) != rows {
-		err = fmt.Errorf("%s gave %d rows, not %d", query.Index, len(reply.Records), rows)
-	}
-	return err
-}
-
-// shopFor makes a lookup every millisecond, however long the earlier ones take, and returns how long each took.
-func (c *target) shopFor(lookups int) (took []time.Duration, failed int) {
-	took = make([]time.Duration, lookups)
-	var all sync.WaitGroup
-	var failures atomic.Int32
-	began := time.Now()
-	for n := range lookups {
-		time.Sleep(time.Until(began.Add(time.Duration(n) * time.Millisecond)))
-		all.Go(func() {
-			sent := time.Now()
-			if err := c.lookUp(n); err != nil && failures.Add(1) == 1 {
-				c.Logf("a lookup failed: %v", err)
-			}
-			took[n] = time.Since(sent)
-		})
-	}
-	all.Wait()
-	return took, int(failures.Load())
-}
-
 // during runs f while an attack goes on.
 func (c *target) during(a attack, f func()) {
 	var attackers sync.WaitGroup
@@ -139,8 +109,6 @@ func (c *target) during(a attack, f func()) {
 	a.begin(c, func(times int, act func(ctx context.Context, node local.Node)) {
 		for i := range times {
 			attackers.Go(func() {
-				// Hundreds of handshakes at one instant would hold up the shop in this process, whatever the nodes do.
-				time.Sleep(time.Duration(i) * time.Millisecond)
 				for ctx.Err() == nil {
 					act(ctx, c.Nodes()[i%len(c.Nodes())])
 				}
@@ -158,10 +126,10 @@ func (c *target) peakMemory() (peak int64) {
 }
 
 func TestTheShopIsServedAndTheNodesKeepWithinTheirMemory(t *testing.T) {
-	c := start(t)
+	c := start(t, nil)
 	for _, a := range attacks {
 		c.during(a, func() {
-			if _, failed := c.shopFor(1000); failed > 0 {
+			if _, failed := c.shop.lookUp(1000); failed > 0 {
 				t.Errorf("%s: %d lookups failed", a.name, failed)
 			}
 			// The operator makes new connections.
@@ -184,17 +152,18 @@ func BenchmarkShop(b *testing.B) {
 		slices.Sort(took)
 		return took[len(took)*99/100].Seconds() * 1000
 	}
+	cpus := takeSeats(b)
 	for _, a := range attacks {
 		b.Run(a.name, func(b *testing.B) {
-			c := start(b)
+			c := start(b, cpus)
 			var calm, attacked []time.Duration
 			failed := 0
 			for b.Loop() {
-				c.shopFor(lookups / 3) // for the last attack to die down
-				took, _ := c.shopFor(lookups)
+				c.shop.lookUp(lookups / 3) // for the last attack to die down
+				took, _ := c.shop.lookUp(lookups)
 				calm = append(calm, took...)
 				c.during(a, func() {
-					took, n := c.shopFor(lookups)
+					took, n := c.shop.lookUp(lookups)
 					attacked, failed = append(attacked, took...), failed+n
 				})
 			}

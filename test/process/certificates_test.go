@@ -98,6 +98,7 @@ func TestNodesTakeUpARenewedCertificateAndDropTheOld(t *testing.T) {
 	for _, n := range nodes.Nodes {
 		if n.Node.Name == s.Nodes()[1].Name {
 			hello.Node, hello.Store = n.Node.Id, n.Node.Store
+			hello.From.Node.OldestFormat, hello.From.Node.NewestFormat = n.Node.OldestFormat, n.Node.NewestFormat
 		}
 	}
 	var welcome wire.Welcome

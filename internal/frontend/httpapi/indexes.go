@@ -30,7 +30,7 @@ func (s server) createIndex(ctx context.Context, t target, b indexBody) (describ
 		Partition: b.Partition, Sort: b.Sort, Where: b.Where, Include: b.Include, Shards: shards,
 		Unique: b.Unique, CaseInsensitive: b.CaseInsensitive, NoSpreading: b.NoSpreading, CheckOnRead: b.CheckOnRead,
 	}}
-	if _, err := s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+	if _, err := s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
 		return describe.Index{}, err
 	}
 	return created(s.getIndex(ctx, t, b.common))
@@ -65,18 +65,18 @@ func (s server) listIndexes(ctx context.Context, t target, _ common) (reply inde
 }
 
 func (s server) dropIndex(ctx context.Context, t target, b change) (done, error) {
-	return s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_DropIndex{DropIndex: t.indexName()}})
+	return s.alter(ctx, b, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: t.indexName()}})
 }
 
 func (s server) pauseBuild(ctx context.Context, t target, _ common) (done, error) {
-	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: t.indexName()}})
+	return s.alter(ctx, change{}, &api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: t.indexName()}})
 }
 
 func (s server) resumeBuild(ctx context.Context, t target, _ common) (done, error) {
-	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: t.indexName()}})
+	return s.alter(ctx, change{}, &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: t.indexName()}})
 }
 
 func (s server) spread(ctx context.Context, t target, b spreadBody) (done, error) {
 	declare := &api.DeclareSpread{Name: t.indexName(), Match: b.Match, Width: b.Width}
-	return s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_Spread{Spread: declare}})
+	return s.alter(ctx, change{}, &api.AlterRequest{Change: &api.AlterRequest_Spread{Spread: declare}})
 }

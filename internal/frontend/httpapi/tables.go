@@ -20,11 +20,14 @@ type change struct {
 }
 
 // id returns the catalog's request id, or 0 to have one drawn.
-func (c change) id() uint64 {
+func (c change) id() (uint64, error) {
 	if c.RequestID == "" {
-		return 0
+		return 0, nil
 	}
-	return max(schema.Hash([]byte(c.RequestID)), 1)
+	if len(c.RequestID) > schema.MaxRequestIDBytes {
+		return 0, invalid("request_id is too long: it may have at most %d bytes", schema.MaxRequestIDBytes)
+	}
+	return max(schema.Hash([]byte(c.RequestID)), 1), nil
 }
 
 type tableBody struct {
@@ -53,7 +56,7 @@ func (s server) createTable(ctx context.Context, t target, b tableBody) (describ
 		}
 		create.Replicas = *b.Replicas
 	}
-	if _, err := s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
+	if _, err := s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}); err != nil {
 		return describe.Table{}, err
 	}
 	return created(s.getTable(ctx, t, b.common))
@@ -71,11 +74,16 @@ func shardCount(given *uint32) (uint32, error) {
 }
 
 func (s server) dropTable(ctx context.Context, t target, b change) (done, error) {
-	return s.alter(ctx, &api.AlterRequest{RequestId: b.id(), Change: &api.AlterRequest_DropTable{DropTable: t.table}})
+	return s.alter(ctx, b, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.table}})
 }
 
-func (s server) alter(ctx context.Context, req *api.AlterRequest) (done, error) {
-	_, err := s.backend.Alter(ctx, req)
+func (s server) alter(ctx context.Context, c change, req *api.AlterRequest) (done, error) {
+	id, err := c.id()
+	if err != nil {
+		return done{}, err
+	}
+	req.RequestId = id
+	_, err = s.backend.Alter(ctx, req)
 	if err == nil {
 		return done{}, nil
 	}

@@ -95,6 +95,7 @@ func scraped(t *testing.T) string {
 	w := httptest.NewRecorder()
 	sources := Sources{Requests: someRequests(), Host: fakeHost{}, Logs: fakeLogs{}, Engine: fakeEngine{}}
 	sources.Certs, sources.Audit = someCredentials(t), audit.New(t.TempDir(), "n1", nil)
+	sources.Clients = func() (connections, bytes int) { return 1, 1 }
 	Handler(sources).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	return w.Body.String()
 }

@@ -163,9 +163,14 @@ func TestManyTokenHoldersShareOneFetch(t *testing.T) {
 func TestATokenFromTheFutureHoldsUpNoOther(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
+	// Each is refused at once, so it takes a stream of them to keep the source's fetches falling short for a second.
+	for range 200 {
+		orders.list(s.forged("ann"))
+		s.Run(5 * time.Millisecond)
+	}
 	s.Hold(sent(push))
-	genuine := s.open("ann", 1).token()
 	start := s.Now()
+	genuine := s.open("ann", 1).token()
 	future := orders.list(s.forged("ann"))
 	orders.list(genuine).shows("ann")
 	s.expect(s.Now()-start < 100*time.Millisecond, "it waited %v", s.Now()-start)

@@ -29,4 +29,13 @@ func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testin
 	if err != nil || !slices.Equal(p.positions, many.Positions[:1]) {
 		t.Errorf("%d positions, error %v", len(p.positions), err)
 	}
+
+	// Many more than that are refused unparsed.
+	for lsn := range uint64(70_000) {
+		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 100_000 - lsn})
+	}
+	q.Tokens[1] = many.String()
+	if _, err := newPlan(m.State, &topology.View{}, q); err.GetCode() != api.Error_INVALID {
+		t.Errorf("100,000 positions: got %v", err)
+	}
 }

@@ -91,10 +91,17 @@ func (r reader) notFound() *api.Error {
 	return api.Errorf(api.Error_NOT_FOUND, "table %q has no record with this key", r.table.Name)
 }
 
+// vouchesFor reports whether every base shard still enforces a build. None stops
+// until all have logged that it is retiring, so this one's own log is enough to tell.
+func (r reader) vouchesFor(build uint32) bool {
+	b := r.build(build)
+	return b != nil && b.State != api.Index_RETIRING
+}
+
 // readMany may answer only the first keys. The caller then asks for the rest.
 func (r reader) readMany(req *shard.Request, read *wire.Read) {
 	// A follower answers lookups on this shard's word alone, and may never hear that its index was dropped.
-	if read.Build != 0 && r.build(read.Build) == nil {
+	if read.Build != 0 && !r.vouchesFor(read.Build) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}

@@ -52,13 +52,10 @@ func (c census) tableDropAwaits(view *topology.View, t *api.Table) []uint32 {
 }
 
 // buildDropAwaits returns the shards that keep a build from its next step towards going.
+// Base shards count at both steps. A replica of a unique index that has heard nothing answers
+// on one base shard's word, so all must have stopped giving it before any takes a duplicate.
 func (c census) buildDropAwaits(view *topology.View, t *api.Table, x *api.Index) []uint32 {
-	replaced := topology.Replaced(t, x)
-	shards := c.unretired(view, append(replaced, x)...)
-	if x.State != api.Index_RETIRING || len(replaced) > 0 {
-		shards = append(shards, c.behind(view, t)...)
-	}
-	return shards
+	return append(c.unretired(view, append(topology.Replaced(t, x), x)...), c.behind(view, t)...)
 }
 
 // pendingTableDrop says what the drop of a table waits for.

@@ -79,7 +79,15 @@ func TestAnIndexKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
 		w.hasProblem(awaited)
 	}
 	allWait("RETIRING", w.holdIndex(w.orders().Indexes[0].Ranges[0].Shard))
-	// A base shard that still keeps the build refuses duplicates.
+	// A base shard that has not logged that the build is retiring vouches for its hits.
+	retiring := w.orders().Version
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Id == 2 {
+			r.Base.TableVersion = retiring - 1
+		}
+	}
+	allWait("RETIRING", "shard 2 ")
+	// One that still keeps the build refuses duplicates.
 	w.holdBase()
 	allWait("DROPPING", "shard 2 ")
 	w.release()

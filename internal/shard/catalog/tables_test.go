@@ -191,6 +191,8 @@ func TestIndexShardsOutliveTheBaseShardsUseOfThem(t *testing.T) {
 	w.settlesAt("READY")
 	w.holdBase()
 	w.pending(w.dropIndex(), "shard 2 ")
+	w.settlesAt("RETIRING")
+	w.holdBase() // It logs that the build is retiring, and no more.
 	w.settlesAt("DROPPING")
 	if shards := len(w.view().Shards()); shards != 1+12+8 {
 		t.Errorf("%d shards", shards)

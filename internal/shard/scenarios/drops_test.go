@@ -29,3 +29,14 @@ func TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing(t *testing.T) {
 	s.Run(time.Second)
 	s.signUp("bob", "b@x").gets(api.Error_INDEX_NOT_READY)
 }
+
+// The catalog may by then have let another base shard take a duplicate.
+func TestABaseShardVouchesForNoHitInARetiringIndex(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	s.signUp("ann", "a@x").succeeds()
+	emails.shard().View = s.View()
+	emails.becomes(api.Index_RETIRING)
+	s.Run(time.Second)
+	emails.lookUp("a@x").gets(api.Error_UNAVAILABLE)
+}

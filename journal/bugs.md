@@ -27,6 +27,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A follower that had heard of no fence went on answering lookups in a dropped unique index, and so in place of its successor. Found by reading. | The checker took any answer of a dropped index, if the record had the value. | The base shard refuses reads for a build that it no longer keeps. | `TestAReplicaThatNeverHearsOfTheDropFindsNoRecord`; planted `lookup-outlives-its-index` |
 | A unique rebuild that failed, or was dropped, let records gain values while a shard of the build before it could still deny them. A drop forgot that build altogether. Found by reading. | Only the way to `ready` had been thought through. | The builds of one name go oldest first. | `TestAUniqueRebuildFailsOnlyOnceTheOldBuildIsGone`, `TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing`, `TestADropWaitsForTheBuildThatARebuildReplaced` |
 | While a unique index was being dropped, one base shard took a duplicate, and a stranded replica of the index went on answering lookups with the other owner alone, on the word of a base shard that had not heard (P2). | It takes two stranded shards at once. One schedule in about 10,000 met it, and the seeds had shifted before anybody followed it up. | Base shards stop vouching when they log that the build is retiring, and none stops claiming until all have. | `TestABaseShardVouchesForNoHitInARetiringIndex`, `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `lookup-outlives-uniqueness` |
+| A write that a table had taken was made again in the next table of its name, if a try was repeated or held up across the drop (P1). | We knew, called it inherent, and had the checker allow it. | A table inherits a digest of the request ids of those that had its name ([dropping](dropping.md#request-ids-outlive-their-table)). | `TestAWriteIsNotMadeAgainInTheNextTableOfItsName`; the simulation holds tries up across drops; planted `retry-outlives-its-table`, `first-try-outlives-its-table` |
 | The Python client sent a drop again as a new request. It could fail with `not_found` though it had succeeded, or drop a table that had since been given the name. Found by reading. | Only the Go client's changes had ids, and only those were tested for late tries. | Changes by HTTP take a `request_id`, and the client sends one. | `TestHTTP`, `test_a_drop_whose_reply_is_lost_is_not_a_second_drop` |
 | `api-key revoke` said "Revoked" though a node that was cut off still accepted the key. | Its help admitted that, so no test asked for more. | It fails, and names the nodes that have not saved the news. | `TestARevocationNamesTheNodesThatMayStillAcceptTheKey` |
 | A drop freed no disk on a quiet node. | Tests looked for the keys, not for the bytes, and under load a flush soon comes. | A dropped space brings on a flush, and a compaction if it is large. | `TestADroppedSpaceGivesItsDiskBackWithoutFurtherWrites` |

@@ -565,59 +565,6 @@ func (x *Tombstone) GetResult() *IdempotencyRecord {
 	return nil
 }
 
-// TimeSpan is some timestamps of request ids, with both ends included.
-type TimeSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeSpan) Reset() {
-	*x = TimeSpan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeSpan) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeSpan) ProtoMessage() {}
-
-func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
-func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *TimeSpan) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *TimeSpan) GetLast() uint64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
 // Tombstones sums up the results that do not expire.
 type Tombstones struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +582,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +594,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +607,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstones) GetPermanent() uint64 {
@@ -715,7 +662,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +674,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +687,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -768,7 +715,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +727,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +740,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scan) GetBuild() uint32 {
@@ -847,14 +794,16 @@ type Epoch struct {
 	LastRequest []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	Records     uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The timestamps that expire with it.
-	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	// How many of its records have ids without a timestamp.
+	OwnIds        uint64 `protobuf:"varint,6,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +815,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +828,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -917,6 +866,13 @@ func (x *Epoch) GetSpans() []*TimeSpan {
 	return nil
 }
 
+func (x *Epoch) GetOwnIds() uint64 {
+	if x != nil {
+		return x.OwnIds
+	}
+	return 0
+}
+
 type BaseState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Lsn      uint64                 `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
@@ -942,7 +898,7 @@ type BaseState struct {
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +910,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +923,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BaseState) GetLsn() uint64 {
@@ -1058,7 +1014,7 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\x19internal/wire/index.proto\"\xa6\x02\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/usedids.proto\"\xa6\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -1105,10 +1061,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"a\n" +
 	"\tTombstone\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12:\n" +
-	"\x06result\x18\x02 \x01(\v2\".ledgerline.wire.IdempotencyRecordR\x06result\"4\n" +
-	"\bTimeSpan\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x93\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\".ledgerline.wire.IdempotencyRecordR\x06result\"\x93\x02\n" +
 	"\n" +
 	"Tombstones\x12\x1c\n" +
 	"\tpermanent\x18\x01 \x01(\x04R\tpermanent\x12%\n" +
@@ -1127,13 +1080,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xa7\x01\n" +
+	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xc0\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
-	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"\xb7\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\x12\x17\n" +
+	"\aown_ids\x18\x06 \x01(\x04R\x06ownIds\"\xb7\x03\n" +
 	"\tBaseState\x12\x10\n" +
 	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1163,7 +1117,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1172,42 +1126,42 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Width)(nil),             // 4: ledgerline.wire.Width
 	(*IdempotencyRecord)(nil), // 5: ledgerline.wire.IdempotencyRecord
 	(*Tombstone)(nil),         // 6: ledgerline.wire.Tombstone
-	(*TimeSpan)(nil),          // 7: ledgerline.wire.TimeSpan
-	(*Tombstones)(nil),        // 8: ledgerline.wire.Tombstones
-	(*ChangeBatch)(nil),       // 9: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 10: ledgerline.wire.Scan
-	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
-	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 16: ledgerline.v1.Error
+	(*Tombstones)(nil),        // 7: ledgerline.wire.Tombstones
+	(*ChangeBatch)(nil),       // 8: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 9: ledgerline.wire.Scan
+	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
+	(*BaseState)(nil),         // 11: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 12: ledgerline.v1.Table
+	(*Attempt)(nil),           // 13: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 14: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 15: ledgerline.v1.Error
+	(*TimeSpan)(nil),          // 16: ledgerline.wire.TimeSpan
 	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	10, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	12, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	6,  // 3: ledgerline.wire.BaseCommand.tombstone:type_name -> ledgerline.wire.Tombstone
 	0,  // 4: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	14, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	13, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	4,  // 6: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 7: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	14, // 7: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	15, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	4,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	15, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
 	5,  // 11: ledgerline.wire.Tombstone.result:type_name -> ledgerline.wire.IdempotencyRecord
-	7,  // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
-	7,  // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
-	7,  // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
-	15, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	16, // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
+	16, // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
+	16, // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
+	14, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
 	17, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	7,  // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	10, // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	11, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	7,  // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	8,  // 22: ledgerline.wire.BaseState.tombstones:type_name -> ledgerline.wire.Tombstones
+	16, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	13, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	9,  // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	10, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	16, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	7,  // 22: ledgerline.wire.BaseState.tombstones:type_name -> ledgerline.wire.Tombstones
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -1221,13 +1175,14 @@ func file_internal_wire_basestate_proto_init() {
 		return
 	}
 	file_internal_wire_index_proto_init()
+	file_internal_wire_usedids_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

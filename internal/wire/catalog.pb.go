@@ -594,6 +594,7 @@ type CatalogChange struct {
 	Delta         *api.Delta      `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	Last          *LastIds        `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	Outcomes      []*AlterOutcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Dropped       *DroppedTable   `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +650,75 @@ func (x *CatalogChange) GetOutcomes() []*AlterOutcome {
 	return nil
 }
 
+func (x *CatalogChange) GetDropped() *DroppedTable {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+// DroppedTable is what is kept for the next table of its name.
+type DroppedTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drops are counted from 1.
+	Number        uint32   `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Name          string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	UsedIds       *UsedIds `protobuf:"bytes,3,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedTable) Reset() {
+	*x = DroppedTable{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedTable) ProtoMessage() {}
+
+func (x *DroppedTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedTable.ProtoReflect.Descriptor instead.
+func (*DroppedTable) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DroppedTable) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DroppedTable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DroppedTable) GetUsedIds() *UsedIds {
+	if x != nil {
+		return x.UsedIds
+	}
+	return nil
+}
+
 // LastIds holds the highest ids ever given out.
 type LastIds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -658,13 +728,14 @@ type LastIds struct {
 	Shard         uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	Replica       uint64                 `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
 	ApiKey        uint32                 `protobuf:"varint,6,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
+	Drop          uint32                 `protobuf:"varint,7,opt,name=drop,proto3" json:"drop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastIds) Reset() {
 	*x = LastIds{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +747,7 @@ func (x *LastIds) String() string {
 func (*LastIds) ProtoMessage() {}
 
 func (x *LastIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +760,7 @@ func (x *LastIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIds.ProtoReflect.Descriptor instead.
 func (*LastIds) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LastIds) GetNode() uint32 {
@@ -734,6 +805,13 @@ func (x *LastIds) GetApiKey() uint32 {
 	return 0
 }
 
+func (x *LastIds) GetDrop() uint32 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
 // AlterOutcome is how an AlterRequest was decided, kept to answer its repeats.
 type AlterOutcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +830,7 @@ type AlterOutcome struct {
 
 func (x *AlterOutcome) Reset() {
 	*x = AlterOutcome{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	mi := &file_internal_wire_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +842,7 @@ func (x *AlterOutcome) String() string {
 func (*AlterOutcome) ProtoMessage() {}
 
 func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	mi := &file_internal_wire_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +855,7 @@ func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterOutcome.ProtoReflect.Descriptor instead.
 func (*AlterOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AlterOutcome) GetRequestId() uint64 {
@@ -837,7 +915,7 @@ type CatalogState struct {
 
 func (x *CatalogState) Reset() {
 	*x = CatalogState{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[8]
+	mi := &file_internal_wire_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +927,7 @@ func (x *CatalogState) String() string {
 func (*CatalogState) ProtoMessage() {}
 
 func (x *CatalogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[8]
+	mi := &file_internal_wire_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +940,7 @@ func (x *CatalogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogState.ProtoReflect.Descriptor instead.
 func (*CatalogState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatalogState) GetCluster() uint64 {
@@ -904,7 +982,7 @@ var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xd4\x03\n" +
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/usedids.proto\"\xd4\x03\n" +
 	"\x0eCatalogRequest\x12+\n" +
 	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
@@ -946,18 +1024,24 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\atraffic\x18\n" +
 	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x12-\n" +
-	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\"\xa4\x01\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\"\xdd\x01\n" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x1d.ledgerline.wire.AlterOutcomeR\boutcomes\"\x92\x01\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x1d.ledgerline.wire.AlterOutcomeR\boutcomes\x127\n" +
+	"\adropped\x18\x04 \x01(\v2\x1d.ledgerline.wire.DroppedTableR\adropped\"o\n" +
+	"\fDroppedTable\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
+	"\bused_ids\x18\x03 \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\xa6\x01\n" +
 	"\aLastIds\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\rR\x05table\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\rR\x05build\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x05 \x01(\x04R\areplica\x12\x17\n" +
-	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\xa9\x01\n" +
+	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\x12\x12\n" +
+	"\x04drop\x18\a \x01(\rR\x04drop\"\xa9\x01\n" +
 	"\fAlterOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -986,7 +1070,7 @@ func file_internal_wire_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_wire_catalog_proto_rawDescData
 }
 
-var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_catalog_proto_goTypes = []any{
 	(*CatalogRequest)(nil),       // 0: ledgerline.wire.CatalogRequest
 	(*CatalogReply)(nil),         // 1: ledgerline.wire.CatalogReply
@@ -994,51 +1078,55 @@ var file_internal_wire_catalog_proto_goTypes = []any{
 	(*Join)(nil),                 // 3: ledgerline.wire.Join
 	(*Heartbeat)(nil),            // 4: ledgerline.wire.Heartbeat
 	(*CatalogChange)(nil),        // 5: ledgerline.wire.CatalogChange
-	(*LastIds)(nil),              // 6: ledgerline.wire.LastIds
-	(*AlterOutcome)(nil),         // 7: ledgerline.wire.AlterOutcome
-	(*CatalogState)(nil),         // 8: ledgerline.wire.CatalogState
-	(*api.CatalogRequest)(nil),   // 9: ledgerline.v1.CatalogRequest
-	(*api.AlterRequest)(nil),     // 10: ledgerline.v1.AlterRequest
-	(*api.IndexName)(nil),        // 11: ledgerline.v1.IndexName
-	(*api.StatusRequest)(nil),    // 12: ledgerline.v1.StatusRequest
-	(*api.Delta)(nil),            // 13: ledgerline.v1.Delta
-	(*api.AlterReply)(nil),       // 14: ledgerline.v1.AlterReply
-	(*api.IndexStatusReply)(nil), // 15: ledgerline.v1.IndexStatusReply
-	(*api.StatusReply)(nil),      // 16: ledgerline.v1.StatusReply
-	(*api.Node)(nil),             // 17: ledgerline.v1.Node
-	(*Report)(nil),               // 18: ledgerline.wire.Report
-	(*api.Traffic)(nil),          // 19: ledgerline.v1.Traffic
-	(*api.Disk)(nil),             // 20: ledgerline.v1.Disk
-	(*api.Damage)(nil),           // 21: ledgerline.v1.Damage
+	(*DroppedTable)(nil),         // 6: ledgerline.wire.DroppedTable
+	(*LastIds)(nil),              // 7: ledgerline.wire.LastIds
+	(*AlterOutcome)(nil),         // 8: ledgerline.wire.AlterOutcome
+	(*CatalogState)(nil),         // 9: ledgerline.wire.CatalogState
+	(*api.CatalogRequest)(nil),   // 10: ledgerline.v1.CatalogRequest
+	(*api.AlterRequest)(nil),     // 11: ledgerline.v1.AlterRequest
+	(*api.IndexName)(nil),        // 12: ledgerline.v1.IndexName
+	(*api.StatusRequest)(nil),    // 13: ledgerline.v1.StatusRequest
+	(*api.Delta)(nil),            // 14: ledgerline.v1.Delta
+	(*api.AlterReply)(nil),       // 15: ledgerline.v1.AlterReply
+	(*api.IndexStatusReply)(nil), // 16: ledgerline.v1.IndexStatusReply
+	(*api.StatusReply)(nil),      // 17: ledgerline.v1.StatusReply
+	(*api.Node)(nil),             // 18: ledgerline.v1.Node
+	(*Report)(nil),               // 19: ledgerline.wire.Report
+	(*api.Traffic)(nil),          // 20: ledgerline.v1.Traffic
+	(*api.Disk)(nil),             // 21: ledgerline.v1.Disk
+	(*api.Damage)(nil),           // 22: ledgerline.v1.Damage
+	(*UsedIds)(nil),              // 23: ledgerline.wire.UsedIds
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
 	4,  // 1: ledgerline.wire.CatalogRequest.heartbeat:type_name -> ledgerline.wire.Heartbeat
-	9,  // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
-	10, // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
-	11, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
-	12, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
-	13, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
+	10, // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
+	11, // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
+	12, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
+	13, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
+	14, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
 	2,  // 7: ledgerline.wire.CatalogRequest.give_up:type_name -> ledgerline.wire.Lost
-	13, // 8: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
-	14, // 9: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
-	15, // 10: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
-	16, // 11: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
-	17, // 12: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
-	18, // 13: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
-	17, // 14: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
-	19, // 15: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
-	20, // 16: ledgerline.wire.Heartbeat.disk:type_name -> ledgerline.v1.Disk
-	21, // 17: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
-	13, // 18: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	6,  // 19: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	7,  // 20: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	6,  // 21: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 8: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
+	15, // 9: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
+	16, // 10: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
+	17, // 11: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
+	18, // 12: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
+	19, // 13: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
+	18, // 14: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
+	20, // 15: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
+	21, // 16: ledgerline.wire.Heartbeat.disk:type_name -> ledgerline.v1.Disk
+	22, // 17: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
+	14, // 18: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	7,  // 19: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	8,  // 20: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	6,  // 21: ledgerline.wire.CatalogChange.dropped:type_name -> ledgerline.wire.DroppedTable
+	23, // 22: ledgerline.wire.DroppedTable.used_ids:type_name -> ledgerline.wire.UsedIds
+	7,  // 23: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }
@@ -1047,6 +1135,7 @@ func file_internal_wire_catalog_proto_init() {
 		return
 	}
 	file_internal_wire_report_proto_init()
+	file_internal_wire_usedids_proto_init()
 	file_internal_wire_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogRequest_Join)(nil),
 		(*CatalogRequest_Heartbeat)(nil),
@@ -1064,7 +1153,7 @@ func file_internal_wire_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_catalog_proto_rawDesc), len(file_internal_wire_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,7 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.LogBytes = m.LogBytes
 	r.IdempotencyRecords = m.IdempotencyRecords
 	r.Tombstones = m.Tombstones
+	r.UsedIds = m.UsedIds.CloneVT()
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
 		for k, v := range rhs {
@@ -277,6 +278,9 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 		return false
 	}
 	if this.Tombstones != that.Tombstones {
+		return false
+	}
+	if !this.UsedIds.EqualVT(that.UsedIds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -604,6 +608,16 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsedIds != nil {
+		size, err := m.UsedIds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.Tombstones != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
@@ -938,6 +952,10 @@ func (m *BaseReport) SizeVT() (n int) {
 	}
 	if m.Tombstones != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
+	}
+	if m.UsedIds != nil {
+		l = m.UsedIds.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1674,6 +1692,42 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedIds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UsedIds == nil {
+				m.UsedIds = &UsedIds{}
+			}
+			if err := m.UsedIds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

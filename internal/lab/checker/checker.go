@@ -138,6 +138,7 @@ func History(h *history.History, options Options) *Report {
 	for _, t := range c.tables {
 		c.checkKeys(t)
 	}
+	c.checkWrittenOnce()
 	c.checkOwners()
 	for _, x := range c.indexes {
 		c.checkPages(x)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/history"
@@ -82,6 +83,7 @@ func (l *lifetime) own(op *history.Op) *history.Op {
 func (c *checker) separateLifetimes() {
 	ls := c.findLifetimes()
 	var kept, absences, doubts []*history.Op
+	acknowledged := c.acknowledgedWrites(ls)
 	for _, op := range c.ops {
 		during := ls.during(op)
 		switch {
@@ -106,7 +108,7 @@ func (c *checker) separateLifetimes() {
 			l.table.rows = append(l.table.rows, op.Rows...)
 		}
 	}
-	c.ops = slices.Concat(kept, c.placeAbsences(ls, absences), placeDoubts(ls, doubts))
+	c.ops = slices.Concat(kept, c.placeAbsences(ls, absences), placeDoubts(ls, doubts, acknowledged))
 	slices.SortStableFunc(c.ops, func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
 }
 
@@ -170,10 +172,51 @@ func (c *checker) placeAbsences(ls lifetimes, absences []*history.Op) (kept []*h
 	return kept
 }
 
-// placeDoubts gives each write of unknown outcome, or to an unknown table, to every
-// table that may have taken it. A request id belongs to one table, so a try that
-// is held up may reach the next. A still later one gets it only if it shows there.
-func placeDoubts(ls lifetimes, doubts []*history.Op) (kept []*history.Op) {
+// writeID is the same for all tries of a write, whichever table of its name they reach.
+func writeID(try *history.Op) string {
+	name, _, _ := strings.Cut(try.Table, "#")
+	return fmt.Sprintf("%s %q %v %s", name, try.RequestID, try.Key, content(try))
+}
+
+// acknowledgedWrites returns, by writeID, the first try that succeeded. No other may have succeeded differently.
+func (c *checker) acknowledgedWrites(ls lifetimes) map[string]*history.Op {
+	acknowledged := map[string]*history.Op{}
+	for _, try := range c.ops {
+		if !try.IsWrite() || try.RequestID == "" || try.Failure != "" || ls.latest(try.Table, "") == nil {
+			continue
+		}
+		switch first := acknowledged[writeID(try)]; {
+		case first == nil:
+			acknowledged[writeID(try)] = try
+		case first.Token != try.Token:
+			c.violate(P1, try, "two tries of one write both took effect\n  the other:\n    %s", c.describe(first))
+		}
+	}
+	return acknowledged
+}
+
+// checkWrittenOnce finds the writes that were seen in two tables of one name, though no try was acknowledged.
+func (c *checker) checkWrittenOnce() {
+	seenIn := map[string]*table{}
+	for _, t := range c.tables {
+		for _, l := range t.lives {
+			for _, s := range l.states {
+				if !t.reused || s.write == nil || s.write.RequestID == "" {
+					continue
+				}
+				if other := seenIn[writeID(s.write)]; other != nil && other != t {
+					c.violate(P1, s.write, "the write took effect in both %s and %s", other.Name, t.Name)
+				}
+				seenIn[writeID(s.write)] = t
+			}
+		}
+	}
+}
+
+// placeDoubts gives each write of unknown outcome, or to an unknown table, to every table that may have
+// taken it. If some try was acknowledged, that is only a table of that try's time. Otherwise a try
+// that is held up may reach the next table. A still later one gets it only if it shows there.
+func placeDoubts(ls lifetimes, doubts []*history.Op, acknowledged map[string]*history.Op) (kept []*history.Op) {
 	for _, op := range doubts {
 		doubt, later := *op, 0
 		doubt.Failure, doubt.Version, doubt.Token, doubt.Rows = history.Unknown, 0, "", nil
@@ -183,7 +226,11 @@ func placeDoubts(ls lifetimes, doubts []*history.Op) (kept []*history.Op) {
 				later++
 			}
 			heldUp := op.Failure == history.Unknown && (later == 1 || slices.ContainsFunc(l.rows, shows))
-			if op.Sent <= l.until && (later == 0 || heldUp) {
+			possible := later == 0 || heldUp
+			if try := acknowledged[writeID(op)]; try != nil {
+				possible = slices.Contains(ls.during(try), l)
+			}
+			if op.Sent <= l.until && possible {
 				kept = append(kept, l.own(&doubt))
 			}
 		}

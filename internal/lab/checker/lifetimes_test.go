@@ -59,6 +59,35 @@ func TestLifetimes(t *testing.T) {
 			s.create(42, 43)
 			s.get(44, 45, 2).row(bob, 1)
 		}},
+		{"a write that the old table never had is retried in the new one", "", func(s *script) {
+			twice(s)
+			s.put(5, 6, bob).try(false).unknown()
+			s.put(32, 33, bob).try(true).ok(1)
+		}},
+		{"a write is acknowledged by both tables", P1, func(s *script) {
+			twice(s)
+			s.put(5, 6, bob).try(false).ok(2)
+			s.put(32, 33, bob).try(true).ok(1)
+		}},
+		{"a write is seen in the old table and acknowledged by the new one", P1, func(s *script) {
+			twice(s)
+			s.put(5, 6, bob).try(false).unknown()
+			s.get(7, 8, 2).row(bob, 2)
+			s.put(32, 33, bob).try(true).ok(1)
+		}},
+		{"a write is acknowledged by the old table and seen in the new one", P1, func(s *script) {
+			twice(s)
+			s.put(4, 5, bob).try(false).unknown()
+			s.put(6, 7, bob).try(true).ok(2)
+			s.get(32, 33, 2).row(bob, 1)
+		}},
+		{"a write is seen in both tables", P1, func(s *script) {
+			twice(s)
+			s.put(5, 6, bob).try(false).unknown()
+			s.get(7, 8, 2).row(bob, 2)
+			s.put(32, 33, bob).try(true).unknown()
+			s.get(34, 35, 2).row(bob, 1)
+		}},
 		{"the dropped table takes a write", P1, func(s *script) { twice(s); s.put(21, 22, bob).ok(2) }},
 		{"the dropped table is read in place of the new one", P1, func(s *script) { twice(s); s.get(32, 33, 1).row(ann, 1) }},
 		{"the dropped table takes a write that is meant for the new one", P1, func(s *script) {

@@ -33,6 +33,8 @@ func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.
 		err, hopeless = errNoReply, refusal.Code == api.Error_INVALID // It says nothing of the earlier tries.
 	case c.maxTombstones > 0 && strings.Contains(refusal.GetMessage(), "too old"):
 		err = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message) // So few tombstones are kept that even a first try can be.
+	case strings.Contains(refusal.GetMessage(), "dropped and created again"):
+		err = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message) // It is no verdict on the record.
 	case err == nil && c.retention > 0 && req.Op == api.WriteRequest_UPDATE && len(reply.Record) == 0:
 		err, hopeless = errNoReply, true // A tombstone has no record, and the checker needs it.
 	}

@@ -30,6 +30,8 @@ type reuser struct {
 	*workload
 	emails int
 	token  string // that of the latest write, whichever table took it
+	// heldUp sends the tries that wait for the table to be created again.
+	heldUp []func()
 }
 
 // maybeReuseNames prefers larger clusters. Among three machines, every majority is also the catalog's.
@@ -87,7 +89,14 @@ func (r *reuser) createTable(done func()) {
 	create := &api.CreateTable{Name: trials, Key: []string{"id"}, Shards: uint32(between(r.schedule, 1, 2))}
 	r.change(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func(call history.Call) *history.Op {
 		return history.CreateTable(call, history.Table{Name: trials, Key: create.Key}, nil)
-	}, done)
+	}, func() {
+		for _, send := range r.heldUp {
+			r.running++
+			r.after(r.upTo(time.Second), send)
+		}
+		r.heldUp = nil
+		done()
+	})
 }
 
 // createIndex varies the definition, so that the old index's answers are wrong for the new one.
@@ -260,7 +269,11 @@ func (v *visitor) visit(next func()) {
 	switch n := v.rand.IntN(100); {
 	case n < 30:
 		email["kind"] = oneOf(v.schedule, "a", "a", "b")
-		v.write(v.newWrite(api.WriteRequest_PUT, trials, key, email), maxWriteTries, next)
+		req := v.newWrite(api.WriteRequest_PUT, trials, key, email)
+		if v.chance(15) {
+			v.holdUpAcrossDrop(req)
+		}
+		v.write(req, maxWriteTries, next)
 	case n < 38:
 		v.write(v.newWrite(api.WriteRequest_DELETE, trials, key, nil), maxWriteTries, next)
 	case n < 55:
@@ -268,6 +281,18 @@ func (v *visitor) visit(next func()) {
 	default:
 		v.lookUp(email, next)
 	}
+}
+
+// holdUpAcrossDrop keeps a write's first try, or a retry, for the next table. It makes req the other one.
+func (v *visitor) holdUpAcrossDrop(req *api.WriteRequest) {
+	late := req.CloneVT()
+	late.Retry = v.chance(50)
+	req.Retry = !late.Retry
+	v.client.recordTry(history.Call{Client: v.client.name, Sent: v.now, Done: v.now}, late, nil, errNoReply)
+	v.heldUp = append(v.heldUp, func() {
+		v.refreshWith(100)
+		v.write(late, 0, func() { v.running-- })
+	})
 }
 
 func (v *visitor) refreshWith(percent int) {
@@ -321,15 +346,11 @@ func (v *visitor) write(req *api.WriteRequest, tries int, done func()) {
 		return schema.RecordShard(t, must(schema.WriteKey(t, req))), nil
 	}
 	v.call(&wire.Request{Op: &wire.Request_Write{Write: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
-		if refusal := asRefusal(err); refusal != nil && req.Retry && !refusal.Logged {
-			err = errNoReply // It says nothing of the earlier tries.
-		}
-		op := history.Write(call, req, reply.GetWrite(), err)
-		v.client.record(op)
+		op, hopeless := v.client.recordTry(call, req, reply.GetWrite(), err)
 		if err == nil {
 			v.token = op.Token
 		}
-		if op.Failure != history.Unknown || tries == 0 {
+		if op.Failure != history.Unknown || hopeless || tries == 0 {
 			done()
 			return
 		}

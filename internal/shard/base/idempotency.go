@@ -59,8 +59,12 @@ func (m *machine) keepIdempotencyRecord(c *wire.Commit) {
 	if c.Retry || c.FutureId {
 		m.keepTombstone(request, result)
 	}
-	if micros, ok := timestampOf(request); ok && !c.FutureId {
-		epoch.Spans = addSpan(epoch.Spans, micros, micros)
+	micros, timestamped := timestampOf(request)
+	switch {
+	case !timestamped:
+		epoch.OwnIds++
+	case !c.FutureId:
+		epoch.Spans = wire.AddSpan(epoch.Spans, micros, micros)
 	}
 }
 
@@ -99,7 +103,7 @@ func (m *machine) idempotencyRecords() (kept uint64) {
 // expireIdempotencyRecords logs each minute that passes while there are results.
 func (l *leader) expireIdempotencyRecords(now time.Duration) {
 	switch {
-	case l.idempotencyRecords() == 0:
+	case l.idempotencyRecords() == 0 && !l.doubtsOwnIDs():
 		l.agedAt = now
 	case now >= l.agedAt+l.options.Retention/minutesKept:
 		l.agedAt = now
@@ -120,7 +124,7 @@ func (m *machine) ageIdempotencyRecords() {
 	if epochs = append(epochs, &wire.Epoch{Number: newest.Number + 1}); len(epochs) > epochsKept {
 		m.space.DeleteRange(idempotencyKey(nil, epochs[0].Number, nil), idempotencyKey(nil, epochs[1].Number, nil))
 		for _, s := range epochs[0].Spans {
-			m.state.Expired = addSpan(m.state.Expired, s.First, s.Last)
+			m.state.Expired = wire.AddSpan(m.state.Expired, s.First, s.Last)
 		}
 		epochs = epochs[1:]
 	}

@@ -30,6 +30,8 @@ type leader struct {
 	scanners           map[uint32]*scanner // by build
 	defining, trimming bool
 	droppingTombstones bool
+	// used is made once, after the table's fence.
+	used *wire.UsedIds
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -87,6 +89,10 @@ func (l *leader) Tick() {
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
 	r.Base.Tombstones = l.state.Tombstones.Permanent
+	if l.table.GetDropping() && l.used == nil {
+		l.used = l.usedIDs()
+	}
+	r.Base.UsedIds = l.used
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})
 	}

@@ -12,7 +12,7 @@
 //
 //	machine.go, changelog.go, idempotency.go   the replicated state
 //	checksum.go  the form in which replicas compare it
-//	tombstones.go, spans.go   what keeps a late try from taking effect twice
+//	tombstones.go, usedids.go   what keeps a late try from taking effect twice
 //	reader.go    reads, on any replica
 //	leader.go    requests, and upkeep
 //	records.go   the records that the leader last used, in memory
@@ -46,6 +46,7 @@ import (
 const (
 	changePrefix      = 'c' // + the last LSN of a batch → its changes
 	tablePrefix       = 'd' // → api.Table
+	inheritedPrefix   = 'h' // → wire.UsedIds
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
 	recordPrefix      = 'r' // + key → wire.Stored
 
@@ -74,6 +75,8 @@ type machine struct {
 	state   *wire.BaseState
 	table   *api.Table // nil until defined
 	builds  []*build
+	// inherited is nil unless a table of this name has been dropped.
+	inherited *wire.UsedIds
 
 	// No change after this LSN has a mutation on the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.
@@ -110,6 +113,7 @@ func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machin
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastMutation: map[uint32]uint64{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
+	m.loadInherited()
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}
 		wire.MustDecode(table, stored)
@@ -208,6 +212,10 @@ func (m *machine) define(table *api.Table) {
 	if table.Version <= m.table.GetVersion() {
 		return
 	}
+	if m.table == nil && len(table.UsedIds) > 0 {
+		m.inherit(table.UsedIds)
+	}
+	table.UsedIds = nil
 	m.set([]byte{tablePrefix}, table)
 	m.adopt(table)
 }

@@ -43,7 +43,7 @@ func (m *machine) tombstoneKey(request []byte) []byte {
 func (m *machine) keepTombstone(request []byte, result *wire.IdempotencyRecord) {
 	t := m.state.Tombstones
 	if micros, ok := timestampOf(request); ok {
-		t.Spans = addSpan(t.Spans, micros, micros)
+		t.Spans = wire.AddSpan(t.Spans, micros, micros)
 		t.SinceDrop++
 	} else {
 		t.Permanent++
@@ -63,7 +63,7 @@ func (m *machine) tombstone(request []byte) *wire.IdempotencyRecord {
 	t := m.state.Tombstones
 	possible := len(request) > 0 && bytes.Compare(request, t.LastPermanent) <= 0
 	if micros, ok := timestampOf(request); ok {
-		possible = spansHold(t.Spans, micros)
+		possible = wire.SpansHold(t.Spans, micros)
 	}
 	if !possible {
 		return nil
@@ -92,7 +92,7 @@ func (m *machine) tooLate(request []byte, retry bool) *api.Error {
 	if retry {
 		forgotten = m.state.Expired
 	}
-	if micros, ok := timestampOf(request); !ok || !spansHold(forgotten, micros) {
+	if micros, ok := timestampOf(request); !ok || !wire.SpansHold(forgotten, micros) {
 		return nil
 	}
 	return api.Errorf(api.Error_INVALID, "the request id is too old to tell whether another try has taken effect: read the record to find out. "+
@@ -122,7 +122,11 @@ func (l *leader) repeat(w *write, request []byte, result *wire.IdempotencyRecord
 		return false
 	}
 	l.propose(&wire.BaseCommand{Tombstone: &wire.Tombstone{Request: request, Result: withoutRecord(result)}}, func(any) {
-		answer()
+		if l.table.Dropping { // The tombstone came after the fence, so the next table may not hear of it.
+			l.Serve(w.req)
+		} else {
+			answer()
+		}
 		l.unlatch(w)
 	})
 	return true

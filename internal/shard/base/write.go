@@ -87,6 +87,10 @@ func (l *leader) begin(w *write) bool {
 	if w.req.Answered() {
 		return false
 	}
+	if l.table.Dropping {
+		l.Serve(w.req)
+		return false
+	}
 	request := requestOf(w.RequestId, w.key)
 	if result := l.idempotencyRecord(request); result != nil {
 		return l.repeat(w, request, result)
@@ -95,8 +99,8 @@ func (l *leader) begin(w *write) bool {
 		w.req.Fail(err)
 		return false
 	}
-	if l.table.Dropping {
-		l.Serve(w.req)
+	if err := l.usedBeforeDrop(request, w.Retry); err != nil {
+		w.req.Fail(err)
 		return false
 	}
 	w.commit = &wire.Commit{Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version}

@@ -178,7 +178,7 @@ func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOut
 		e.shard(api.CatalogShard).Provisional = false
 	}
 	e.last.Table++
-	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Replicas: c.Replicas, Version: e.version}
+	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Replicas: c.Replicas, Version: e.version, UsedIds: l.inheritance(c.Name)}
 	t.Ranges = l.createShards(e, t, 0, shards)
 	e.tables[t.Id], subject.Table = t, t.Id
 	l.term.Log().Info("table created", "table", t.Name, "shards", len(t.Ranges))

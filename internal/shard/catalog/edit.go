@@ -24,6 +24,7 @@ type edit struct {
 	apiKeys map[uint32]*api.APIKey
 
 	outcomes []*wire.AlterOutcome
+	dropped  *wire.DroppedTable
 }
 
 func newEdit(from *topology.View, last *wire.LastIds) *edit {

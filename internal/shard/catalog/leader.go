@@ -35,6 +35,8 @@ type leader struct {
 	// The version that placement last saw, and when.
 	plannedVersion uint64
 	plannedAt      time.Duration
+	// No table has been dropped since lastDropAt.
+	lastDropAt time.Duration
 }
 
 // waiter is a request that goes on once something has happened. The host
@@ -47,7 +49,7 @@ type waiter struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		term: term, machine: m, ahead: m.view, last: &wire.LastIds{},
+		term: term, machine: m, ahead: m.view, last: &wire.LastIds{}, lastDropAt: term.Now(),
 		unapplied: map[uint64]*wire.AlterOutcome{}, givenUp: map[uint32]bool{}, roll: newRoll(term), samples: map[uint32]*sample{},
 	}
 	if m.last != nil {
@@ -132,7 +134,7 @@ func (l *leader) change(step func(*edit)) {
 // commit logs an edit, even an empty one. When applied is called, the edit and
 // all that it was decided by are durable.
 func (l *leader) commit(e *edit, applied func()) {
-	l.propose(&wire.CatalogChange{Delta: e.delta(), Outcomes: e.outcomes}, applied)
+	l.propose(&wire.CatalogChange{Delta: e.delta(), Outcomes: e.outcomes, Dropped: e.dropped}, applied)
 }
 
 func (l *leader) propose(change *wire.CatalogChange, applied func()) {

@@ -44,9 +44,10 @@ const (
 	maxOutcomes = 1 << 12
 )
 
-// A key in the space is one of these, then an id or an outcome's slot.
+// A key in the space is one of these, then an id or a slot of a ring.
 const (
 	outcomeKey = 'a'
+	droppedKey = 'd'
 	apiKeyKey  = 'k'
 	nodeKey    = 'n'
 	shardKey   = 's'
@@ -62,6 +63,8 @@ type machine struct {
 	// The space keeps outcomes in a ring, of which recorded is the next slot.
 	outcomes map[uint64]*wire.AlterOutcome
 	recorded uint64
+	// dropped has the number of each name's latest drop, while the space keeps its digest.
+	dropped map[string]uint32
 
 	// touches lists, oldest first, every object changed after version horizon.
 	touches []touch
@@ -82,7 +85,7 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 	saved := decode[wire.CatalogState](state)
 	m := &machine{
 		options: options, space: space, last: saved.Last, recorded: saved.Outcomes, horizon: saved.Version,
-		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{},
+		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{}, dropped: map[string]uint32{},
 	}
 	whole := &api.Delta{Cluster: saved.Cluster, Version: saved.Version, Format: saved.Format}
 	space.Scan([]byte{outcomeKey}, nil, false, func(key, value []byte) bool {
@@ -90,6 +93,9 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 		case outcomeKey:
 			o := decode[wire.AlterOutcome](value)
 			m.outcomes[o.RequestId] = o
+		case droppedKey:
+			d := decode[wire.DroppedTable](value)
+			m.dropped[d.Name] = d.Number
 		case apiKeyKey:
 			whole.ApiKeys = append(whole.ApiKeys, decode[api.APIKey](value))
 		case nodeKey:
@@ -125,6 +131,9 @@ func (m *machine) Apply(command []byte) any {
 		m.space.Set(slot, wire.Encode(o))
 		m.outcomes[o.RequestId] = o
 		m.recorded++
+	}
+	if change.Dropped != nil {
+		m.keepDropped(change.Dropped)
 	}
 	if d := change.Delta; d != nil {
 		m.applyDelta(d)

@@ -316,6 +316,9 @@ func (n *fakeNode) lead(s *api.Shard) (leader uint32, r *wire.Report) {
 	switch t := n.view.Table(s.Table); s.Kind {
 	case api.Shard_BASE:
 		r.Base = &wire.BaseReport{TableVersion: t.Version, Rows: 100}
+		if t.Dropping {
+			r.Base.UsedIds = wire.NewUsedIds()
+		}
 	case api.Shard_INDEX:
 		r.Index = &wire.IndexReport{Covered: true, Retired: t.Dropping || !active(topology.Build(t, s.Build)), LagMs: new(uint32(10))}
 	}

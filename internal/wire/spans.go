@@ -1,10 +1,8 @@
-package base
+package wire
 
 import (
 	"slices"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A set of request ids' timestamps is kept as a few spans, in order. They may
@@ -16,18 +14,19 @@ const (
 	spanGap = uint64(time.Minute / time.Microsecond)
 )
 
-func spansHold(spans []*wire.TimeSpan, micros uint64) bool {
-	return slices.ContainsFunc(spans, func(s *wire.TimeSpan) bool { return s.First <= micros && micros <= s.Last })
+// SpansHold reports whether one of the spans covers a timestamp.
+func SpansHold(spans []*TimeSpan, micros uint64) bool {
+	return slices.ContainsFunc(spans, func(s *TimeSpan) bool { return s.First <= micros && micros <= s.Last })
 }
 
-// addSpan returns spans that also cover first to last. It may change those that it is given.
-func addSpan(spans []*wire.TimeSpan, first, last uint64) []*wire.TimeSpan {
-	at := slices.IndexFunc(spans, func(s *wire.TimeSpan) bool { return first <= s.Last+spanGap })
+// AddSpan returns spans that also cover first to last. It may change those that it is given.
+func AddSpan(spans []*TimeSpan, first, last uint64) []*TimeSpan {
+	at := slices.IndexFunc(spans, func(s *TimeSpan) bool { return first <= s.Last+spanGap })
 	if at < 0 {
 		at = len(spans)
 	}
 	if at == len(spans) || last+spanGap < spans[at].First {
-		spans = slices.Insert(spans, at, &wire.TimeSpan{First: first, Last: last})
+		spans = slices.Insert(spans, at, &TimeSpan{First: first, Last: last})
 	}
 	s := spans[at]
 	s.First, s.Last = min(s.First, first), max(s.Last, last)

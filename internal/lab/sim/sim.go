@@ -175,7 +175,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),
-		maxBucketRows:           oneOf(s, 0, 1, 2),
+		maxBucketRows:      oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
 		proxyAbove:         oneOf(s, 0, 0, 1),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
@@ -226,6 +226,9 @@ func (w *world) play(calm func(*workload)) {
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })
 		w.compareReplicas(func(*truth) bool { return true })
+		if w.chance(25) {
+			w.verifyIndexes()
+		}
 	}
 	w.sumUp()
 	for _, id := range slices.Sorted(maps.Keys(w.truths)) {

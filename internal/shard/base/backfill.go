@@ -13,7 +13,7 @@ import (
 )
 
 // A backfill reads the shard once, a chunk at a time, from its present state.
-// Each entry carries its record's version, which settles any race with the
+// Each entry carries its record's version, which decides between it and the
 // change log. The cursor is logged once every destination has the chunk.
 //
 // An unindexable record is logged with the cursor, so no later leader forgets it. The scan
@@ -24,15 +24,15 @@ import (
 // and each destination says when it wants the next chunk.
 
 const (
-	// A chunk is read in slices of so many records, with other work in between.
+	// A chunk is read in slices of this many records, with other work in between.
 	sliceRows     = 128
 	maxChunkBytes = 512 << 10
 	// A destination applies its part in one go, so no part has more entries than this.
 	maxPartEntries = 512
-	// On a shard that is being written to, further parts wait while so many entries are on their
+	// On a shard that is being written to, further parts wait while this many entries are on their
 	// way. All parts at once would stop every lane of a small cluster at the same moment.
 	entriesInFlight = 200
-	// A scan's first chunk is one slice, and each is so many times the last until they
+	// A scan's first chunk is one slice, and each is this many times the last until they
 	// are full. All sources start together, before any destination could pace them.
 	chunkGrowth  = 4
 	chunkTimeout = 3 * time.Second
@@ -74,7 +74,8 @@ func (l *leader) startScans() {
 		case b.Paused, !l.roomToBackfill(b):
 			s.rows = 0
 		default:
-			s.busy, s.rows = true, min(max(chunkGrowth*s.rows, sliceRows), l.options.ChunkRows)
+			s.busy = true
+			s.rows = min(max(chunkGrowth*s.rows, sliceRows), l.options.ChunkRows)
 			l.term.Background(func(finish func()) { l.beginChunk(b, s, finish) })
 		}
 	}
@@ -97,10 +98,11 @@ func (l *leader) readSlice(c *chunk) {
 	b, atEnd, sliceEnd := c.build, true, c.read+sliceRows
 	l.scanRecords(c.progress.Cursor, func(key []byte, stored *wire.Stored) bool {
 		if c.full || c.read == sliceEnd {
-			c.progress.Cursor, atEnd = bytes.Clone(key), false
+			c.progress.Cursor = bytes.Clone(key)
+			atEnd = false
 			return false
 		}
-		e, unindexable := b.placed(key, stored)
+		e, unindexable := b.putFor(key, stored)
 		if listed := c.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
 			c.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(l.table.Key, key), Reason: unindexable.Message})
 		}
@@ -128,7 +130,8 @@ func (l *leader) readSlice(c *chunk) {
 	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
 		failpoint.Hit("chunk-delivered")
 		if atEnd {
-			c.progress.Cursor, c.progress.Done = nil, true
+			c.progress.Cursor = nil
+			c.progress.Done = true
 		}
 		if !atEnd || len(c.progress.Unindexable) > 0 {
 			l.logProgress(c)
@@ -149,7 +152,9 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 	// Each chunk starts at another destination, or all sources would call on the same ones together.
 	ranges := c.build.Ranges
 	first := l.term.Rand().IntN(len(ranges))
-	unsent, waiting, entries, failed := slices.Concat(ranges[first:], ranges[:first]), 0, 0, false
+	unsent := slices.Concat(ranges[first:], ranges[:first])
+	waiting, entries := 0, 0 // the parts that are on their way, and their entries
+	failed := false
 	var send func()
 	send = func() {
 		for ; len(unsent) > 0 && (entries < entriesInFlight || !c.inUse) && !failed; unsent = unsent[1:] {
@@ -157,9 +162,12 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 			if !part.Done && len(part.Entries) == 0 {
 				continue
 			}
-			waiting, entries = waiting+1, entries+len(part.Entries)
+			waiting++
+			entries += len(part.Entries)
 			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
-				waiting, entries, failed = waiting-1, entries-len(part.Entries), failed || reply.Error != nil
+				waiting--
+				entries -= len(part.Entries)
+				failed = failed || reply.Error != nil
 				c.nextAt = max(c.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
 				send()
 			})
@@ -167,7 +175,8 @@ func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delive
 		switch {
 		case waiting > 0:
 		case failed:
-			c.rows, c.nextAt = 0, max(c.nextAt, l.term.Now()+scanRetry)
+			c.rows = 0
+			c.nextAt = max(c.nextAt, l.term.Now()+scanRetry)
 			l.endChunk(c)
 		default:
 			delivered()

@@ -10,13 +10,13 @@ import (
 
 // A change is stored as its mutations: the entries before and after, each with its
 // destination. That is all of the two records that any index needs. The changes
-// between two saves make one batch, under one key:
+// between two saves make one change batch, under one key:
 //
 //	the bytes ever logged before it (8) | wire.ChangeBatch
 
 const batchHeaderBytes = 8
 
-// A fetch reads about so many bytes of batches, and more only to gain on the writers.
+// A fetch reads about this many bytes of batches, and more only to gain on the writers.
 const (
 	usualBytesRead = 128 << 10
 	maxBytesRead   = 1 << 20
@@ -39,7 +39,8 @@ func (m *machine) appendChange(c *wire.Commit) {
 		return
 	}
 	for _, e := range c.Mutations {
-		e.Version, e.Attempt = m.state.Lsn, c.Attempt
+		e.Version = m.state.Lsn
+		e.Attempt = c.Attempt
 		m.lastMutation[e.Shard] = m.state.Lsn
 	}
 	if len(m.batch) == 0 {
@@ -47,11 +48,12 @@ func (m *machine) appendChange(c *wire.Commit) {
 	}
 	before := len(m.batch)
 	m.change.Mutations = c.Mutations
-	m.batch, m.batchEnd = wire.Append(m.batch, &m.change), m.state.Lsn
+	m.batch = wire.Append(m.batch, &m.change)
+	m.batchEnd = m.state.Lsn
 	m.state.LogEnd += uint64(len(m.batch) - before)
 }
 
-// storeBatch puts the open batch into the batch that is about to be saved.
+// storeBatch puts the open change batch into the space, which is about to be saved.
 func (m *machine) storeBatch() {
 	if len(m.batch) > 0 {
 		m.space.Set(changeKey(nil, m.batchEnd), m.batch)
@@ -59,7 +61,7 @@ func (m *machine) storeBatch() {
 	}
 }
 
-// feed returns what the changes after an LSN do to one of a build's shards, as far as about so many bytes of batches go.
+// feed returns what the changes after an LSN do to one of a build's shards, as far as about limit bytes of batches go.
 func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed {
 	feed := &wire.Feed{After: after, Through: m.state.Lsn, Resolved: m.state.Resolved}
 	if m.skipped(after) {
@@ -72,7 +74,8 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	}
 	if from < m.state.Trimmed {
 		return &wire.Feed{After: after, Through: m.state.Trimmed, Trimmed: true}
-	} else if failpoint.SkipAt("change-log", to) {
+	}
+	if failpoint.SkipAt("change-log", to) {
 		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
 	}
 	read := 0
@@ -87,8 +90,11 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 		read += len(stored)
 	}
 	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
-		if collect(value); read > limit {
-			feed.Through, feed.Resolved, feed.More = binary.BigEndian.Uint64(key[1:]), nil, true
+		collect(value)
+		if read > limit {
+			feed.Through = binary.BigEndian.Uint64(key[1:])
+			feed.Resolved = nil // It holds only for the whole log.
+			feed.More = true
 		}
 		return !feed.More
 	})
@@ -106,7 +112,8 @@ func (m *machine) trim(through uint64) {
 	m.storeBatch()
 	// Ranges that only touch are far cheaper for the engine than ones that overlap.
 	m.space.DeleteRange(changeKey(nil, s.Trimmed+1), changeKey(nil, through+1))
-	s.Trimmed, s.LogStart = through, s.LogEnd
+	s.Trimmed = through
+	s.LogStart = s.LogEnd
 	m.space.Scan(changeKey(nil, through+1), []byte{changePrefix + 1}, false, func(_, value []byte) bool {
 		s.LogStart = binary.BigEndian.Uint64(value)
 		return false

@@ -10,7 +10,7 @@ import (
 )
 
 // Checksum hashes the change log by its changes. Each replica ends a batch whenever it happens to
-// save, so their runs differ, and so does how much of the first one is already trimmed.
+// save, so their batches differ, and so does how much of the first one is already trimmed.
 func (m *machine) Checksum(sum io.Writer) shard.Hasher {
 	state := m.state.CloneVT()
 	state.LogStart = 0

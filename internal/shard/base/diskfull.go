@@ -10,8 +10,8 @@ import (
 // A write takes room on every replica of its shard, and of each index shard that it changes.
 // It is refused here, before anything is logged, if any of those that are up has a full disk.
 
-// fullDiskTrust is for how long an index shard's word on its disks holds. It spans several fetches.
-const fullDiskTrust = 2 * time.Second
+// fullDiskTTL is how long an index shard's report of a full disk is taken to hold. It spans several fetches.
+const fullDiskTTL = 2 * time.Second
 
 // noRoom returns the refusal of a commit that some disk has no room for, or nil.
 func (l *leader) noRoom(c *wire.Commit) *api.Error {
@@ -33,7 +33,8 @@ func (l *leader) noRoom(c *wire.Commit) *api.Error {
 }
 
 func (l *leader) hearOfDisks(f *feed, full *wire.FullDisk) {
-	f.fullDisk, f.fullUntil = full, l.term.Now()+fullDiskTrust
+	f.fullDisk = full
+	f.fullUntil = l.term.Now() + fullDiskTTL
 	if full != nil {
 		l.indexDisksFullUntil = f.fullUntil
 	}

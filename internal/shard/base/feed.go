@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 // any gap, and stays in charge of its checkpoint and its pace.
 
 const (
-	// A subscription ends this long after its fetch, or with so many bytes pushed.
+	// A subscription ends this long after its fetch, or once this much has been pushed.
 	subscriptionTime  = 2 * time.Second
 	subscriptionBytes = 256 << 10
 )
@@ -26,9 +27,9 @@ type feed struct {
 	build      uint32
 	subscriber shard.Address // zero if there is none
 	fetchedAt  time.Duration
-	logEnd     uint64 // at that time
+	logEnd     uint64 // the bytes ever logged, as of that time
 	sent       uint64 // the subscriber has been sent all up to this LSN, and nothing since concerns it
-	pushed     int
+	pushed     int    // bytes, since the last fetch
 	checkpoint uint64
 	backlog    time.Duration
 	heardAt    time.Duration // when it told of that
@@ -59,18 +60,19 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 	l.term.Barrier(req, func() { l.answerFetch(req, fetch, true) })
 }
 
-// hear takes in what a fetch tells of its index shard. None of it needs a confirmation.
+// hear takes in what a fetch tells of its index shard. None of it needs a barrier.
 func (l *leader) hear(b *build, from uint32, fetch *wire.Fetch) {
 	f := l.feedOf(b, from)
 	l.hearSpreads(b, fetch.Spreads)
 	l.hearOfDisks(f, fetch.FullDisk)
 	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
 	if b.State == api.Index_READY {
-		f.backlog, f.heardAt = time.Duration(fetch.BacklogMs)*time.Millisecond, l.term.Now()
+		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
+		f.heardAt = l.term.Now()
 	}
 }
 
-func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bool) {
+func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {
 	b := l.build(fetch.Build)
 	if b == nil {
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "shard %d does not keep build %d", l.id, fetch.Build))
@@ -90,11 +92,16 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, confirmed bo
 		reply = l.feed(b, req.From.Shard, fetch.Received, int(limit))
 		f.sent = reply.Through
 	}
-	f.subscriber, f.fetchedAt, f.logEnd = shard.Address{}, now, l.state.LogEnd
+	f.subscriber = shard.Address{}
+	f.fetchedAt = now
+	f.logEnd = l.state.LogEnd
 	if !reply.More && !reply.Trimmed {
-		f.subscriber, f.pushed = req.From, 0
-		reply.Current = confirmed
-		reply.Lease = confirmed && fetch.WantsLease && l.grant(b, f, fetch.Term, now)
+		f.subscriber = req.From
+		f.pushed = 0
+		reply.Current = afterBarrier
+		if afterBarrier && fetch.WantsLease {
+			reply.Lease = l.grant(b, f, fetch.Term, now)
+		}
 	}
 	req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: reply}})
 }
@@ -120,9 +127,12 @@ func (l *leader) push(mutations []*wire.Mutation) {
 		if len(mutations) > 1 {
 			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}
-		f.sent, f.pushed = l.state.Lsn, f.pushed+feed.SizeVT()
+		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn, "a change is pushed as it is applied, and follows on from the last")
+		f.sent = l.state.Lsn
+		f.pushed += feed.SizeVT()
 		if f.pushed > subscriptionBytes || l.term.Now()-f.fetchedAt > subscriptionTime {
-			feed.More, f.subscriber = true, shard.Address{}
+			feed.More = true
+			f.subscriber = shard.Address{}
 		}
 		l.term.Tell(to, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})
 	}

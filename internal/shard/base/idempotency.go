@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The result of each write is kept under its request id for at least ten
-// minutes. Results are grouped in epochs, so that expiry is one range delete.
+// The result of each write is kept under its request id, as an idempotency record, for at
+// least ten minutes. These are grouped in epochs, so that expiry is one range delete.
 // Time is counted in logged minutes, each of which a leader has really waited,
 // so no jump of a clock can shorten it. Tests shorten the minute.
 const (
@@ -118,10 +118,12 @@ func (l *leader) expireIdempotencyRecords(now time.Duration) {
 func (m *machine) ageIdempotencyRecords() {
 	epochs := m.state.Epochs
 	newest := epochs[len(epochs)-1]
-	if newest.Minutes++; newest.Minutes < epochMinutes {
+	newest.Minutes++
+	if newest.Minutes < epochMinutes {
 		return
 	}
-	if epochs = append(epochs, &wire.Epoch{Number: newest.Number + 1}); len(epochs) > epochsKept {
+	epochs = append(epochs, &wire.Epoch{Number: newest.Number + 1})
+	if len(epochs) > epochsKept {
 		m.space.DeleteRange(idempotencyKey(nil, epochs[0].Number, nil), idempotencyKey(nil, epochs[1].Number, nil))
 		for _, s := range epochs[0].Spans {
 			m.state.Expired = wire.AddSpan(m.state.Expired, s.First, s.Last)

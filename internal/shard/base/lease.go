@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -22,47 +23,50 @@ const (
 	markTimeout = 500 * time.Millisecond
 	markRetry   = 20 * time.Millisecond
 	// After a failure, and unless a mark succeeds, nothing is granted for this long.
-	distrustTime = 2 * leaseWait
+	noGrantTime = 2 * leaseWait
 )
 
 // lease is the leader's side of one index shard's lease.
 type lease struct {
 	// Marks are placed until then. It covers every grant, also an earlier leader's.
-	markUntil     time.Duration
-	distrustUntil time.Duration
+	markUntil    time.Duration
+	noGrantUntil time.Duration
 	// A mark lives in the memory of the index shard's leader. This is the latest term heard of there.
 	term uint64
 	// The entries there that attempts under way remove: those marked in that term, and the rest.
 	marked, unmarked int
 }
 
-// cover is how one entry's removal was made known: by a mark in some term, or in term 0 not at all.
-type cover struct {
+// removal is an entry that an attempt under way removes. Its term is that of the index shard's leader that has its mark, or 0 if none has.
+type removal struct {
 	*lease
 	term uint64
 }
 
-// hearOf notes a term of the index shard, and reports whether it is the latest.
-func (s *lease) hearOf(term uint64) bool {
+// hearOf notes a term of the index shard.
+func (s *lease) hearOf(term uint64) {
 	if term > s.term {
-		s.term, s.marked, s.unmarked = term, 0, s.unmarked+s.marked
+		// The new leader knows nothing of the old one's marks.
+		s.term = term
+		s.unmarked += s.marked
+		s.marked = 0
 	}
-	return term == s.term
 }
 
-// count adds to the attempts under way.
-func (c cover) count(n int) {
-	if c.term != 0 && c.term == c.lease.term {
-		c.marked += n
+// count adds to the removals under way.
+func (r removal) count(n int) {
+	if r.term != 0 && r.term == r.lease.term {
+		r.marked += n
 	} else {
-		c.unmarked += n
+		r.unmarked += n
 	}
+	invariant.Check(r.marked >= 0 && r.unmarked >= 0, "a removal ends as what it is counted as, marked or unmarked")
 }
 
-func (w *write) cover(f *feed, term uint64) {
-	c := cover{&f.lease, term}
-	c.count(1)
-	w.covers = append(w.covers, c)
+func (w *write) noteRemoval(f *feed, term uint64) {
+	r := removal{&f.lease, term}
+	r.count(1)
+	w.removals = append(w.removals, r)
 }
 
 // marked reports whether a build's shards may hold leases. None is granted
@@ -71,12 +75,16 @@ func (b *build) marked() bool {
 	return b.State != api.Index_BUILDING && !b.Definition.Unique && !b.Definition.CheckOnRead
 }
 
-// grant reports whether a confirmed fetch gets a lease. Asking turns marking on
+// grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
 // either way, so that the unmarked attempts drain and the next fetch gets one.
 func (l *leader) grant(b *build, f *feed, term uint64, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
-	if !b.marked() || listed.GetState() != api.Index_READY || l.defining || now < f.distrustUntil || !f.hearOf(term) {
+	if !b.marked() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
 		return false
+	}
+	f.hearOf(term)
+	if term < f.term {
+		return false // The caller has been deposed.
 	}
 	f.markUntil = now + leaseWait
 	return f.unmarked == 0
@@ -101,22 +109,23 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 // mark calls done once an entry is marked, or need not be, or the caller has gone.
 func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	if l.term.Now() >= f.markUntil || w.req.Answered() {
-		w.cover(f, 0)
+		w.noteRemoval(f, 0)
 		done()
 		return
 	}
 	w.intend(leave)
 	l.term.Call(leave.Shard, intentFor(leave, w), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
-			f.distrustUntil = l.term.Now() + distrustTime
+			f.noGrantUntil = l.term.Now() + noGrantTime
 		}
-		if reply.Error != nil || !f.hearOf(reply.GetMarkedInTerm()) {
+		f.hearOf(reply.GetMarkedInTerm())
+		if reply.Error != nil || reply.GetMarkedInTerm() < f.term {
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
 			return
 		}
 		failpoint.Hit("mark-placed")
-		f.distrustUntil = 0
-		w.cover(f, f.term)
+		f.noGrantUntil = 0
+		w.noteRemoval(f, f.term)
 		done()
 	})
 }

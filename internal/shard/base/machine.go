@@ -1,9 +1,13 @@
-// Package base is a base shard: records by key, the results of their writes,
-// and the change log that indexes are kept from.
+// Package base is a base shard: records by key, an idempotency record for
+// each recent write, and the change log that indexes are kept from.
 //
 // It promises that each key is linearizable and each request id takes effect
 // once (P1), and that its log alone decides every attempt, which is what the
 // intents at the index shards rest on.
+//
+// An attempt is one go at a write, numbered by term and sequence. An intent is what an attempt announces
+// at an index shard before it commits: a claim on a unique value, or a leave mark on an entry. The resolved
+// watermark is the lowest attempt that may still commit, so the intents of all below it can be dropped.
 //
 // The leader works out everything that a write does, and the replicas apply that
 // without reading. This is sound because a key's latch is held until its commit
@@ -17,7 +21,7 @@
 //	leader.go    requests, and upkeep
 //	records.go   the records that the leader last used, in memory
 //	write.go     a write, from latch to commit
-//	mutations.go   what a write does to each index
+//	mutations.go  what a write does to each index
 //	feed.go      shipping changes to index shards
 //	lease.go     leave marks, and the leases that rest on them
 //	pressure.go  slowing writes for an index shard that is behind
@@ -39,6 +43,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -78,12 +83,12 @@ type machine struct {
 	// inherited is nil unless a table of this name has been dropped.
 	inherited *wire.UsedIds
 
-	// No change after this LSN has a mutation on the index shard. For a shard
+	// No change after this LSN has a mutation for the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.
 	lastMutation map[uint32]uint64
 	openedAt     uint64
 
-	// The changes that are not yet in the space, and the last one's LSN.
+	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte
 	batchEnd uint64
 
@@ -134,6 +139,7 @@ func (m *machine) Begin(term uint64) {
 		m.state.Skips = append(m.state.Skips, m.state.Lsn)
 		m.state.Lsn += skippedLSNs
 	}
+	invariant.Check(term > m.state.Resolved.GetTerm(), "the resolved watermark only rises")
 	m.state.Resolved = &wire.Attempt{Term: term}
 }
 
@@ -153,7 +159,9 @@ func (m *machine) Apply(data []byte) any {
 	case c.Scanned != nil:
 		if b := m.build(c.Scanned.Build); b != nil {
 			scanned := c.Scanned.CloneVT()
-			b.scan.Cursor, b.scan.Rows, b.scan.Done = scanned.Cursor, scanned.Rows, scanned.Done
+			b.scan.Cursor = scanned.Cursor
+			b.scan.Rows = scanned.Rows
+			b.scan.Done = scanned.Done
 			b.scan.Unindexable = scanned.Unindexable
 		}
 	case c.Trim != 0:
@@ -223,7 +231,9 @@ func (m *machine) define(table *api.Table) {
 // adopt starts each new build's stream at the present LSN, and forgets the builds that are gone.
 func (m *machine) adopt(table *api.Table) {
 	old := m.state.Scans
-	m.table, m.builds, m.state.Scans = table, nil, nil
+	m.table = table
+	m.builds = nil
+	m.state.Scans = nil
 	for _, x := range table.Indexes {
 		if !kept(x) {
 			continue
@@ -235,10 +245,12 @@ func (m *machine) adopt(table *api.Table) {
 		for _, s := range x.Frozen {
 			b.frozen[string(s.Value)] = s.Width
 		}
-		m.builds, m.state.Scans = append(m.builds, b), append(m.state.Scans, b.scan)
+		m.builds = append(m.builds, b)
+		m.state.Scans = append(m.state.Scans, b.scan)
 	}
 }
 
+// kept reports whether base shards log mutations for a build in this state.
 func kept(x *api.Index) bool {
 	return x != nil && (x.State == api.Index_BUILDING || x.State == api.Index_READY || x.State == api.Index_RETIRING)
 }

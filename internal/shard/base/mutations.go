@@ -26,7 +26,8 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		width = b.widthOf(old, valueOf(before))
 		if !has || !bytes.Equal(before.Key, after.Key) {
 			leave := b.mutation(wire.Mutation_DELETE, before, width)
-			if c.Mutations = append(c.Mutations, leave); b.marked() {
+			c.Mutations = append(c.Mutations, leave)
+			if b.marked() {
 				w.leaves = append(w.leaves, leaving{leave, l.feedOf(b, leave.Shard)})
 			}
 		}
@@ -75,9 +76,9 @@ func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
 	return b.frozenWidth(value)
 }
 
-// placed returns the mutation that puts a stored record's entry where it belongs, or nil if it has none.
+// putFor returns the mutation that puts a stored record's entry where it belongs, or nil if it has none.
 // The error says why the record is unindexable.
-func (b *build) placed(key []byte, stored *wire.Stored) (*wire.Mutation, *api.Error) {
+func (b *build) putFor(key []byte, stored *wire.Stored) (*wire.Mutation, *api.Error) {
 	entry, ok, err := b.entry(stored.Record, key)
 	switch {
 	case err != nil:

@@ -14,8 +14,8 @@ const (
 	slowAfter   = 100 * time.Millisecond
 	refuseAfter = 250 * time.Millisecond
 	refuseAll   = 750 * time.Millisecond
-	// A backlog is believed for this long. A silent shard throttles nobody.
-	backlogTrust = 700 * time.Millisecond
+	// A backlog is taken to last this long. A silent shard throttles nobody.
+	backlogTTL = 700 * time.Millisecond
 )
 
 // pressure returns how long a write should wait for the index shards that it is bound for, or refuses it.
@@ -25,7 +25,7 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	}
 	var backlog time.Duration
 	for _, e := range c.Mutations {
-		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTrust {
+		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTTL {
 			backlog = max(backlog, f.backlog)
 		}
 	}

@@ -109,8 +109,10 @@ func (r reader) readMany(req *shard.Request, read *wire.Read) {
 	room := int(read.RecordBytes) * len(read.Keys)
 	for _, key := range read.Keys {
 		stored := r.read(key)
-		reply.Records, reply.Versions = append(reply.Records, stored.Record), append(reply.Versions, stored.Version)
-		size, largest = size+len(stored.Record), max(largest, len(stored.Record))
+		reply.Records = append(reply.Records, stored.Record)
+		reply.Versions = append(reply.Versions, stored.Version)
+		size += len(stored.Record)
+		largest = max(largest, len(stored.Record))
 		if room > 0 && size > room {
 			reply = &wire.ReadReply{Lsn: r.state.Lsn, RecordBytes: uint32(largest)}
 			break
@@ -133,8 +135,10 @@ func (r reader) page(req *shard.Request, scan *api.ScanRequest) {
 			reply.Cursor = last
 			return false
 		}
-		reply.Records, reply.Versions = append(reply.Records, bytes.Clone(stored.Record)), append(reply.Versions, stored.Version)
-		last, size = append(last[:0], key...), size+len(stored.Record)
+		reply.Records = append(reply.Records, bytes.Clone(stored.Record))
+		reply.Versions = append(reply.Versions, stored.Version)
+		last = append(last[:0], key...)
+		size += len(stored.Record)
 		return true
 	})
 	r.reply(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}})

@@ -41,7 +41,8 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 	values := slices.Sorted(maps.Keys(counts))
 	slices.SortStableFunc(values, func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
 	for _, v := range values[:min(len(values), sampleValues)] {
-		reply.Values, reply.Counts = append(reply.Values, []byte(v)), append(reply.Counts, counts[v])
+		reply.Values = append(reply.Values, []byte(v))
+		reply.Counts = append(reply.Counts, counts[v])
 	}
 	req.Reply(&wire.Reply{Result: &wire.Reply_Sample{Sample: reply}})
 }

@@ -26,7 +26,7 @@ import (
 // defaultMaxTombstones is some 20 MB of them. A shard may have twice as many.
 const defaultMaxTombstones = 1 << 19
 
-// timestampOf returns the time in the id of a result of requestOf, if it has one.
+// timestampOf returns the time in the id within what requestOf returned, if it has one.
 func timestampOf(request []byte) (micros uint64, ok bool) {
 	return schema.Timestamp(request[:max(0, len(request)-keyHashBytes)])
 }
@@ -80,7 +80,9 @@ func (m *machine) dropTombstones() {
 	for _, s := range t.NextToDrop {
 		m.space.DeleteRange(keyAt(s.First), keyAt(s.Last+1))
 	}
-	t.Dropped, t.NextToDrop, t.SinceDrop = t.NextToDrop, nil, 0
+	t.Dropped = t.NextToDrop
+	t.NextToDrop = nil
+	t.SinceDrop = 0
 	for _, s := range m.state.Expired {
 		t.NextToDrop = append(t.NextToDrop, s.CloneVT())
 	}

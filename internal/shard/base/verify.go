@@ -21,12 +21,13 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 	}
 	reply, size := &wire.ExpectReply{Lsn: l.state.Lsn}, 0
 	add := func(key []byte, stored *wire.Stored) {
-		e, unindexable := b.placed(key, stored)
+		e, unindexable := b.putFor(key, stored)
 		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
 		if e != nil {
 			expected.Entry = &wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: schema.Hash(e.Fields)}
 		}
-		reply.Records, size = append(reply.Records, expected), size+len(stored.Record)
+		reply.Records = append(reply.Records, expected)
+		size += len(stored.Record)
 	}
 	for _, key := range ask.Keys {
 		add(key, l.read(key))
@@ -57,7 +58,7 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 		return err
 	}
 	entry := w.repair.Entry
-	mutation, _ := b.placed(w.key, now) // An unindexable record keeps no entry.
+	mutation, _ := b.putFor(w.key, now) // An unindexable record keeps no entry.
 	if mutation.GetShard() != entry.Shard || !bytes.Equal(mutation.Key, entry.Key) {
 		mutation = &wire.Mutation{Op: wire.Mutation_DELETE, Shard: entry.Shard, Key: entry.Key, RecordAt: entry.RecordAt}
 	} else if b.Definition.Unique {
@@ -69,7 +70,7 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 }
 
 // readyBuild needs only this shard's scan to be done. The index shards know if the others are.
-// A leader may have fallen between delivering the scan's end and logging it, and a ready build is not scanned again.
+// A leader may have failed between delivering the scan's end and logging it, and a ready build is not scanned again.
 func (l *leader) readyBuild(id uint32) (*build, *api.Error) {
 	if b := l.build(id); b != nil && (b.scan.Done || b.State == api.Index_READY) {
 		return b, nil

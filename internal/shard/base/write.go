@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -18,7 +19,7 @@ const claimTimeout = 3 * time.Second
 
 // write is one request on its way through the leader:
 //
-//	latch → earlier result? → read and evaluate → intents → commit or abort → unlatch
+//	latch → idempotency record? → read and evaluate → intents → commit or abort → unlatch
 //
 // The latch is held until the attempt is applied, whatever becomes of the caller.
 type write struct {
@@ -27,16 +28,20 @@ type write struct {
 	key []byte
 	// A repair has an empty WriteRequest, and leaves its record as it is.
 	repair *wire.Repair
+	attempt
+}
 
+// attempt is one go at a write. A write needs another if the table's definition changes under it.
+type attempt struct {
 	commit *wire.Commit
 	// The mutations that need a claim, in the order of their builds. Since every
 	// write claims in that order, no two can wait for each other.
 	claims []*wire.Mutation
 	// The mutations for which an intent may have been placed.
 	intended []*wire.Mutation
-	// The mutations that need a leave mark, and how each was dealt with.
-	leaves []leaving
-	covers []cover
+	// The mutations that still need a leave mark, and how each was announced in the end.
+	leaves   []leaving
+	removals []removal
 }
 
 type leaving struct {
@@ -71,6 +76,8 @@ func (l *leader) latch(w *write) {
 	}
 }
 
+func (l *leader) holdsLatch(w *write) bool { return slices.Index(l.latches[string(w.key)], w) == 0 }
+
 // unlatch passes the latch on, past any writes that end at once.
 func (l *leader) unlatch(w *write) {
 	for queue := l.latches[string(w.key)][1:]; len(queue) > 0; queue = queue[1:] {
@@ -103,9 +110,10 @@ func (l *leader) begin(w *write) bool {
 		w.req.Fail(err)
 		return false
 	}
-	w.commit = &wire.Commit{Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version}
-	w.commit.Fingerprint, w.commit.Retry, w.commit.FutureId = schema.Fingerprint(w.WriteRequest), w.Retry, l.fromTheFuture(request)
-	w.claims, w.leaves, w.intended, w.covers = nil, nil, nil, nil
+	w.attempt = attempt{commit: &wire.Commit{
+		Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version,
+		Fingerprint: schema.Fingerprint(w.WriteRequest), Retry: w.Retry, FutureId: l.fromTheFuture(request),
+	}}
 	refusal := l.evaluate(w)
 	if refusal != nil && !w.mustLog() {
 		l.term.Barrier(w.req, func() { w.req.Fail(refusal) })
@@ -182,7 +190,8 @@ func (l *leader) placeIntents(w *write) {
 		w.leaves = nil
 		for _, leave := range leaves {
 			l.mark(w, leave.mutation, leave.feed, func() {
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					l.placeIntents(w)
 				}
 			})
@@ -221,7 +230,10 @@ func (l *leader) abort(w *write, why *api.Error) {
 		c.Mutations = append(c.Mutations, &wire.Mutation{Shard: e.Shard, Op: wire.Mutation_RELEASE, Key: e.Key, RecordAt: e.RecordAt})
 	}
 	if w.mustLog() && final(why) {
-		c.Request, c.Fingerprint, c.Retry, c.FutureId = w.commit.Request, w.commit.Fingerprint, true, w.commit.FutureId
+		c.Request = w.commit.Request
+		c.Fingerprint = w.commit.Fingerprint
+		c.Retry = true
+		c.FutureId = w.commit.FutureId
 	}
 	w.commit = c
 	l.decide(w)
@@ -240,8 +252,11 @@ func final(err *api.Error) bool {
 // the resolved watermark past every attempt that has been proposed.
 func (l *leader) decide(w *write) {
 	c := w.commit
+	invariant.Check(c.Refusal != nil || len(w.claims)+len(w.leaves) == 0, "a write commits only after all its intents have been placed")
+	invariant.Check(!c.Attempt.Before(l.state.Resolved), "the resolved watermark never passes an attempt that is under way")
 	l.live = slices.DeleteFunc(l.live, func(other *write) bool { return other == w })
-	if c.Resolved = l.lastSequence + 1; len(l.live) > 0 {
+	c.Resolved = l.lastSequence + 1
+	if len(l.live) > 0 {
 		c.Resolved = l.live[0].commit.Attempt.Sequence
 	}
 	w.req.Proposed = w.req.Proposed || c.Op != wire.Commit_ABORT
@@ -253,9 +268,10 @@ func (l *leader) decide(w *write) {
 
 func (l *leader) decided(w *write, result any) {
 	c, tookEffect := result.(*wire.Commit)
+	invariant.Check(!invariant.On || l.holdsLatch(w), "a latch is held until its attempt has been applied")
 	l.remember(c)
-	for _, cover := range w.covers {
-		cover.count(-1)
+	for _, r := range w.removals {
+		r.count(-1)
 	}
 	if len(w.intended) > 0 {
 		failpoint.Hit("commit-applied")
@@ -276,8 +292,11 @@ func (l *leader) decided(w *write, result any) {
 	l.unlatch(w)
 }
 
-// answer gives a logged result, which needs no confirmation.
+// answer gives a logged result, which needs no barrier.
 func (l *leader) answer(w *write, result *wire.IdempotencyRecord) {
+	if invariant.On && w.mustLog() {
+		invariant.Check(l.tombstone(requestOf(w.RequestId, w.key)) != nil, "no retry is answered until its result has a tombstone")
+	}
 	if result.Refusal != nil {
 		refusal := result.Refusal.CloneVT()
 		refusal.Logged = true

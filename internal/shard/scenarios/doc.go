@@ -5,10 +5,12 @@
 //
 //	fixture_test.go  the table, its indexes, and the words that the scenarios use
 //	unique_test.go   claims, and who owns a value (P2)
-//	writes_test.go   request ids, and their results (P1)
+//	writes_test.go   request ids, and their idempotency records (P1)
 //	feeds_test.go    changes, tokens, lag and back-pressure (P3, P5)
 //	leases_test.go   leave marks, and the fall-back on checking (P4)
 //	pages_test.go    paging and refills
-//	hot_test.go      spread values, shared pages and relays
+//	hot_test.go      spread values, coalesced queries and relays
+//	followers_test.go  pages, tokens and misses at a follower
+//	barrier_test.go  what must wait for a barrier
 //	builds_test.go   backfills, rebuilds and repairs (P6)
 package scenarios

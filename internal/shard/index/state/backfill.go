@@ -11,7 +11,7 @@ import (
 
 // During a backfill a source's entries come by two ways: in the chunks of its scan, and as changes from
 // its log. A change can overtake a chunk that was read before it, so a chunk's entry must not replace
-// anything newer. To look for that costs two reads. But a chunk reflects every change up to its LSN,
+// anything newer. To look for that costs two reads. But a chunk reflects at least every change up to its LSN,
 // so only the few keys that were written at a later version need the look.
 
 const (

@@ -48,6 +48,7 @@ machines, and each file says how far to trust its own.
 - [hostile-clients](hostile-clients.md): one rule for sharing a node, and what a stranger may cost.
 
 **Testing**
+- [follower-pages](follower-pages.md): the parts of an index shard, and how a follower learns its lag.
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.
 - [checker](checker.md): checking a history from outside.
 - [simulation](simulation.md): the real code, from a seed.

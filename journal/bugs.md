@@ -104,7 +104,7 @@ Someone who had not written the core read it against the design. Each finding wa
 
 | What was wrong | What holds it |
 |---|---|
-| An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsItsHeadLosesNoRows`, `TestHeadsAgreeWithAPlainScan` |
+| An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsItsHeadLosesNoRows`, `TestTheTopNCacheAgreesWithAPlainScan` |
 | Heads outgrew their bound (4.4 MB against 256 KB in the test). It was checked only when a new value was queried, and not when known values grew. | `index`: `TestHeadsStayWithinTheirBoundAsValuesGrow` |
 | A unique rebuild granted claims for values not yet scanned, so two records got one email (P2). It refused them only while its node's catalog said BUILDING: not once the rebuild had itself been replaced, nor on a node that had restarted with an older catalog. | `stories`: `TestAUniqueRebuildThatIsItselfReplacedGrantsNothing`, `TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog` |
 | `verify --repair` deleted an extra entry from the engine and not from its head, so pages went on showing the row while `verify` found nothing (P4). | `stories`: `TestRepairsReachThePagesThatAreKeptInMemory` |

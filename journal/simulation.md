@@ -32,7 +32,7 @@ The fourth change also found five real bugs in the next 12,000 schedules, after 
 A pledge that sets no floor was planted too, and dropped: several thousand schedules did not show it, since a witness that can take a
 pledge mostly has the entries a moment later. Three bugs in unlogged marks went the same way, after 45 s of
 schedules each: a mark that is not confirmed, one that counts though it is from an earlier term, and a lease granted over such a mark. `model/lease.pml`
-finds all three, and so do `TestAMarkCountsOnlyOnceItsLeaderIsConfirmed` and `TestAMarkThatDiedWithItsLeaderLetsNoRowThrough`.
+finds all three, and so do `TestAMarkCountsOnlyAfterABarrier` and `TestAMarkThatDiedWithItsLeaderLetsNoRowThrough`.
 
 All four are now planted again, and caught. For the pledge, a fault sets the disk back at the instant that a witness which is behind gets it (seed 9). For the marks
 we stopped waiting for a client to ask for the very row: every removal of an entry is held to every lease, and every mark to the latest term 

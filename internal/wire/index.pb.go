@@ -294,7 +294,7 @@ type Fetch struct {
 	Received uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
 	// No feed has been missed, so the source may go on from what it last sent.
 	InStep bool `protobuf:"varint,4,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
-	// If not 0, any replica that has applied this LSN may answer, unconfirmed. A leader that has not confirms its answer.
+	// If not 0, any replica that has applied this LSN may answer at once. A leader that has not answers after a barrier.
 	Needed     uint64 `protobuf:"varint,5,opt,name=needed,proto3" json:"needed,omitempty"`
 	WantsLease bool   `protobuf:"varint,6,opt,name=wants_lease,json=wantsLease,proto3" json:"wants_lease,omitempty"`
 	// How long changes wait at the index shard, if it is falling behind.
@@ -303,7 +303,7 @@ type Fetch struct {
 	FullDisk *FullDisk `protobuf:"bytes,15,opt,name=full_disk,json=fullDisk,proto3" json:"full_disk,omitempty"`
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	// Nobody waits for the answer, so it may wait to share a confirmation, or a batching proxy's frame.
+	// Nobody waits for the answer, so it may wait to share a ReadIndex round, or a batching proxy's frame.
 	Routine bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	// That of the index shard's leader.
 	Term          uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
@@ -426,7 +426,7 @@ type Feed struct {
 	Mutations []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Every attempt below it was decided at or before `through`.
 	Resolved *Attempt `protobuf:"bytes,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// `through` was the last LSN of a leader confirmed after the fetch arrived.
+	// `through` was the last LSN of a leader that passed a barrier after the fetch arrived.
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	Lease   bool `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The feed was cut short, and nothing more comes until the next fetch.

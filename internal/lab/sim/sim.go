@@ -140,7 +140,7 @@ type settings struct {
 	snapshotChunkBytes, chunkRows int
 	// With low rates values turn hot, and queries wait long to share an answer.
 	hotRate, hotReads int
-	// With a small share, the buckets of a spread value are often asked twice.
+	// With a small bound, the buckets of a spread value are often asked twice.
 	maxBucketRows int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int

@@ -6,15 +6,15 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-func TestAPageIsCheckedWhileItsLeaderIsConfirmedAndWaitsForBoth(t *testing.T) {
+func TestAPageIsCheckedDuringItsBarrierAndWaitsForBoth(t *testing.T) {
 	def := openOrders()
 	def.CheckOnRead = true
 	s, orders := twoOrders(t, def)
 	for _, first := range []int{0, 1} {
-		confirmation, checks := s.Hold(barriers(orders.shard())), s.Hold(answered(check))
+		barrier, checks := s.Hold(barriers(orders.shard())), s.Hold(answered(check))
 		page := orders.list().waits(moment)
-		s.expect(confirmation.Count() == 1 && checks.Count() == 2, "the one waits for the other")
-		releases := []func(){confirmation.Release, checks.Release}
+		s.expect(barrier.Count() == 1 && checks.Count() == 2, "the one waits for the other")
+		releases := []func(){barrier.Release, checks.Release}
 		releases[first]()
 		page.waits(moment)
 		releases[1-first]()
@@ -31,7 +31,7 @@ func TestAPageThatADeposedLeaderHasReadIsNeverAnswered(t *testing.T) {
 	orders.queryAt(old, &api.QueryRequest{}).gets(api.Error_UNAVAILABLE)
 }
 
-func TestAPageDoesNotLeanOnAConfirmationThatBeganBeforeIt(t *testing.T) {
+func TestAPageDoesNotLeanOnABarrierThatBeganBeforeIt(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	s.Hold(changes)
 	slow := s.Hold(barriers(orders.shard()))
@@ -60,7 +60,7 @@ func TestAHeldPageIsNotChangedByWhatHappensMeanwhile(t *testing.T) {
 	page.shows("ann", "bob")
 }
 
-func TestEveryBucketOfASpreadValueIsConfirmed(t *testing.T) {
+func TestEveryBucketOfASpreadValuePassesABarrier(t *testing.T) {
 	def := openOrders()
 	def.Shards = 2
 	s, orders := twoOrders(t, def)

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// A hit is not confirmed, so a deposed leader answers it just as a follower does.
+// A hit needs no barrier, so a deposed leader answers it just as a follower does.
 func TestAReplicaThatNeverHearsOfTheDropFindsNoRecord(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))

@@ -101,7 +101,7 @@ func TestLagCountsChangesThatHaveArrivedAndAreNotApplied(t *testing.T) {
 	s.expect(orders.list().lag() >= 3*time.Second, "lag hides the backlog")
 }
 
-func TestAChangeThatWasShownAndNeverLoggedIsNotTakenForGranted(t *testing.T) {
+func TestAChangeThatWasVisibleAndNeverLoggedIsNotTakenForGranted(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
 	s.Hold(commits(orders.shard()))
@@ -120,7 +120,7 @@ func TestADeposedSourceProvesNothingAboutLag(t *testing.T) {
 	orders := s.ready(openOrders())
 	s.Hold(barriers(s.home("ann")))
 	s.Run(3 * time.Second)
-	s.expect(orders.list().lag() >= 3*time.Second, "an unconfirmed source counts as current")
+	s.expect(orders.list().lag() >= 3*time.Second, "a source that has passed no barrier counts as current")
 
 	orders.shard().FailOver()
 	s.expect(orders.list().succeeds().reply.GetQuery().LagMs == nil, "a new leader claims to know its lag")

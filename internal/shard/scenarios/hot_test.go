@@ -94,7 +94,7 @@ func TestOnlyAHotValueIsSpread(t *testing.T) {
 	s.expect(slices.Min(orders.entries()) > 0, "the buckets have %v", orders.entries())
 }
 
-func TestCatchingUpIsNotMistakenForHeat(t *testing.T) {
+func TestCatchingUpIsNotMistakenForAHotspot(t *testing.T) {
 	s := begin(t, func(s *scenario) { s.indexOptions.HotRate = 150 })
 	orders := s.ready(fourShards())
 	s.open("ann", 1).succeedsAtOnce()
@@ -136,7 +136,7 @@ func spreadOverFour(t *testing.T) (*scenario, build) {
 	return s, orders
 }
 
-func TestABucketIsAskedForItsShareAndAgainIfItHasMoreOfThePage(t *testing.T) {
+func TestABucketIsAskedForItsLikelyRowsAndAgainIfItHasMoreOfThePage(t *testing.T) {
 	s, orders := spreadOverFour(t)
 	var ids []string
 	for i := 0; len(ids) < 60; i++ {
@@ -157,7 +157,7 @@ func TestABucketIsAskedForItsShareAndAgainIfItHasMoreOfThePage(t *testing.T) {
 	s.expect(slices.Equal(limits, []uint32{29, 29, 29, 50}), "the buckets were asked for %v rows", limits)
 }
 
-func TestIdenticalQueriesOfASpreadValueShareTheirReads(t *testing.T) {
+func TestIdenticalQueriesOfASpreadValueAreCoalesced(t *testing.T) {
 	s, orders := spreadOverFour(t)
 	ids := s.openMany(8)
 	reads := s.Hold(sent(bucketRead))
@@ -175,7 +175,7 @@ func TestIdenticalQueriesOfASpreadValueShareTheirReads(t *testing.T) {
 	}
 }
 
-func TestALoneCallerDoesNotWaitForOthersToShareWith(t *testing.T) {
+func TestALoneCallerDoesNotWaitForOthersToCoalesceWith(t *testing.T) {
 	s, orders := spreadOverFour(t)
 	began := s.Now()
 	for range 10 {
@@ -236,7 +236,7 @@ func TestARelayNeedsNoLeader(t *testing.T) {
 	orders.queryAt(relay, &api.QueryRequest{}).shows("b")
 }
 
-func TestACrowdSharesThePagesOfAValueThatIsNotSpread(t *testing.T) {
+func TestManyWaitingQueriesOfAValueThatIsNotSpreadAreCoalesced(t *testing.T) {
 	def := openOrders()
 	def.CheckOnRead = true
 	s, orders := twoOrders(t, def)

@@ -236,8 +236,8 @@ func TestAMarkThatDiedWithItsLeaderLetsNoRowThrough(t *testing.T) {
 	}
 }
 
-// A leader that cannot confirm may have a successor, with a lease from an earlier leader of the source.
-func TestAMarkCountsOnlyOnceItsLeaderIsConfirmed(t *testing.T) {
+// A leader that can pass no barrier may have a successor, with a lease from an earlier leader of the source.
+func TestAMarkCountsOnlyAfterABarrier(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	round := s.Hold(barriers(orders.shard()))
 	closing := s.closeOrder("ann")

@@ -67,7 +67,7 @@ func (sh *Shard) append(apply func(shard.Machine) any) (result any) {
 }
 
 // Elect starts a new term on another replica. A leader that has not crashed is
-// deposed without knowing it: it runs on, but commits and confirms nothing.
+// deposed without knowing it: it runs on, but commits nothing and passes no barrier.
 func (sh *Shard) Elect() {
 	sh.abandonProposals()
 	sh.terms++

@@ -50,7 +50,7 @@ type catchUp struct {
 	*wait
 }
 
-// flush waits until so many batches have left the queue.
+// flush waits until the count of batches that have left the queue reaches its own.
 type flush struct {
 	batches uint64
 	*wait

@@ -254,7 +254,7 @@ components:
       properties:
         key: &fields {type: array, minItems: 1, maxItems: 8, uniqueItems: true, items: &field {$ref: "#/components/schemas/FieldName"}}
         shards: &shards {$ref: "#/components/schemas/Shards"}
-        replicas: &replicas {enum: [3, 5], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
+        replicas: {enum: [3, 5, null], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
         request_id: *request_id
         retry: *retry
         timeout_ms: *count
@@ -315,7 +315,7 @@ components:
         name: &name {$ref: "#/components/schemas/Name"}
         key: *fields
         shards: *shards
-        replicas: *replicas
+        replicas: {enum: [3, 5]}
         indexes: {type: array, items: *name}
         dropping: {type: boolean, description: A drop has begun and waits for some shards.}
         unconfirmed: {type: boolean, description: "The catalog did not answer, so this is from the node's own copy."}

@@ -125,9 +125,11 @@ func (c *Client) Audit(ctx context.Context, req *api.AuditRequest) (*api.AuditRe
 func askFor[Request, Reply any](ctx context.Context, c *Client,
 	method func(api.AdminClient, context.Context, Request, ...grpc.CallOption) (Reply, error), req Request,
 ) (reply Reply, err error) {
-	err = c.ask(ctx, func(ctx context.Context, node api.AdminClient) (err error) {
-		reply, err = method(node, ctx, req)
-		return err
+	err = c.ask(ctx, func(ctx context.Context, node api.AdminClient) error {
+		return c.whileAlive(ctx, node, func(ctx context.Context) (err error) {
+			reply, err = method(node, ctx, req)
+			return err
+		})
 	})
 	return reply, err
 }

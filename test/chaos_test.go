@@ -28,6 +28,7 @@ func smallChaos(t *testing.T, seed uint64) chaos.Config {
 }
 
 func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
+	sideBySide(t)
 	cfg := smallChaos(t, 1)
 	cfg.Duration = 45 * time.Second
 	if err := chaos.Run(t.Context(), cfg); err != nil {
@@ -36,6 +37,7 @@ func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
 }
 
 func TestKeysAreLinearizableThroughKills(t *testing.T) {
+	sideBySide(t)
 	cfg := smallChaos(t, 2)
 	cfg.Duration, cfg.Faults = 25*time.Second, []string{"kill-leader", "kill-majority", "kill-all"}
 	if err := chaos.Run(t.Context(), cfg); err != nil {

@@ -22,6 +22,7 @@ const cutTime = 7 * time.Second
 // Every shard keeps its majority, so nobody is deposed, and no call may fail.
 // The first node of each cut leads the catalog, and its share of all else.
 func TestEveryCallSucceedsWhileALinkIsCut(t *testing.T) {
+	t.Parallel()
 	for name, scene := range map[string]struct {
 		nodes          int
 		clients, other bool
@@ -32,6 +33,7 @@ func TestEveryCallSucceedsWhileALinkIsCut(t *testing.T) {
 		"both":                           {nodes: 4, clients: true, other: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			sideBySide(t)
 			cfg := chaos.Config{
 				Workload: workload.Config{Seed: 1, Shards: 40}, Nodes: scene.nodes, ProxyClients: true,
 				Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output(),

@@ -18,6 +18,7 @@ import (
 
 // The history is checked as well, with clients at every node all the while.
 func TestADropWaitsForAShardThatIsCutOff(t *testing.T) {
+	sideBySide(t)
 	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 4}, Nodes: 5, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output()}
 	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
 		trial, err := lab.NewTrial(t.Context())

@@ -26,6 +26,7 @@ func awaitBrokenLinks() { time.Sleep(8 * time.Second) }
 // The last that the bystander heard of a node is just what its copied disk holds.
 // It cannot know that the node has gone on since, and has committed with the third.
 func TestAPeerThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"in the same run": false, "in a later run": true} {
 		t.Run(name, func(t *testing.T) {
 			onThreeNodes(t, func(s *stage) {
@@ -103,7 +104,7 @@ func TestAHungNodeIsFencedByItsCopy(t *testing.T) {
 }
 
 func onThreeNodes(t *testing.T, scene func(*stage)) {
-	t.Parallel()
+	sideBySide(t)
 	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 6}, Nodes: 3, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output()}
 	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
 		scene(&stage{T: t, lab: lab, Caller: lab.Caller("a")})

@@ -26,6 +26,7 @@ func TestAnIndexShardThatIsDownStopsNoWriteAndCatchesUp(t *testing.T) { playOuta
 func TestAnIndexShardThatFallsOffTheChangeLogIsRebuilt(t *testing.T) { playOutage(t, "16KiB", true) }
 
 func playOutage(t *testing.T, changeLog string, rebuilt bool) {
+	sideBySide(t)
 	cfg := chaos.Config{
 		Workload: workload.Config{Seed: 1, Shards: 24}, Nodes: 5, NodeFlags: []string{"--change-log-limit", changeLog},
 		Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output(),

@@ -20,6 +20,7 @@ import (
 // TestRaces stages each race on one cluster with 300 base shards. A scene asserts
 // who must win. All its calls also go to the checker, which judges the rest.
 func TestRaces(t *testing.T) {
+	sideBySide(t)
 	scenes := []struct {
 		name string
 		play func(*stage)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -18,6 +19,16 @@ import (
 )
 
 type fields = history.Record
+
+// clusters has a place for each cluster that may run at once. A small machine runs one at a time.
+var clusters = make(chan struct{}, max(runtime.NumCPU()/6, 1))
+
+// sideBySide lets a test that has a cluster of its own run beside others, as far as there are cores for them.
+func sideBySide(t *testing.T) {
+	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+}
 
 // stage is what a scene works with.
 type stage struct {

@@ -52,6 +52,9 @@ func NewRequest(req *wire.Request, from Address, deadline time.Duration, respond
 // Answered reports whether nobody waits for the request any more.
 func (r *Request) Answered() bool { return r.respond == nil }
 
+// Abandoned is Answered, but also true if the caller has gone and the host has yet to notice.
+func (r *Request) Abandoned() bool { return r.Answered() || r.Cancelled != nil && r.Cancelled() }
+
 // Reply answers the request, unless it has been answered.
 func (r *Request) Reply(reply *wire.Reply) {
 	if r.holding && reply.Error == nil {

@@ -40,7 +40,7 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 	})
 	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
 	serve := func() {
-		w.lane.Foreground()
+		w.lane.Foreground(req.Account)
 		if req.Forward {
 			w.askFor(id, r)
 		} else {

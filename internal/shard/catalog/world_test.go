@@ -177,9 +177,12 @@ func (w *world) refused(err *api.Error, code api.Error_Code) {
 
 type env struct{ *world }
 
-func (e env) Now() time.Duration              { return e.now }
-func (e env) Wall() time.Time                 { return time.Time{}.Add(e.now) }
-func (e env) Rand() *rand.Rand                { return e.rng }
+func (e env) Now() time.Duration { return e.now }
+func (e env) Wall() time.Time    { return time.Time{}.Add(e.now) }
+func (e env) Rand() *rand.Rand   { return e.rng }
+
+func (env) RestAfter(uint64, time.Duration) time.Duration { return 0 }
+
 func (e env) Log() *slog.Logger               { return slog.New(slog.DiscardHandler) }
 func (e env) After(d time.Duration, f func()) { e.after(d, f) }
 

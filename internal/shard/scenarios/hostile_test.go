@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 func (s *scenario) forged(id string) string { return token.Encode(1, 1, s.home(id).ID, 1<<40) }
@@ -85,4 +86,30 @@ func TestLargePagesAreFetchedOneAtATimeAndHoldUpNoSmallOne(t *testing.T) {
 	for _, page := range pages {
 		page.shows(words("0 1 2 3 4 5")...)
 	}
+}
+
+func TestAnAccountsLargePagesRestAndHoldUpNoOtherAccounts(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	for i := range 8 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"body":%q`, i, strings.Repeat("x", 390_000)).succeedsAtOnce()
+	}
+	s.Run(time.Second)
+	home := orders.bucket(doc(`"merchant":1`), 0)
+	home.Rest = time.Second
+	fullPage := func(account uint64) *call {
+		query := &api.QueryRequest{Match: doc(`"merchant":1`), Full: true}
+		return s.submit(home, &wire.Request{Account: account, Op: &wire.Request_Query{Query: query}})
+	}
+	fullPage(1).succeedsAtOnce()
+	second := fullPage(1).waits(home.Rest / 2)
+
+	checks := s.Hold(sent(check))
+	third := fullPage(1).waits(moment)
+	s.expect(checks.Count() == 0, "a page like one that waits has asked its sources how large the records are")
+	checks.Release()
+
+	fullPage(2).succeedsAtOnce()
+	second.shows(words("0 1 2 3 4 5")...)
+	third.waits(home.Rest / 2).shows(words("0 1 2 3 4 5")...)
 }

@@ -24,6 +24,8 @@ type Shard struct {
 	Suspended time.Duration
 	// Disk, if set, is what its leader is told of a full disk.
 	Disk *wire.FullDisk
+	// Rest is how long bulk work pauses after each piece.
+	Rest time.Duration
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -221,6 +223,8 @@ func (e *env) Now() time.Duration { return e.stage.now }
 func (e *env) Wall() time.Time    { return e.stage.Wall().Add(e.Suspended) }
 func (e *env) Rand() *rand.Rand   { return e.stage.rand }
 func (e *env) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
+
+func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 
 func (e *env) View() *topology.View {
 	if e.Shard.View != nil {

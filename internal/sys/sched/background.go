@@ -25,10 +25,17 @@ type pacer struct {
 	requests    int
 	windowStart time.Duration
 	busyUntil   time.Duration
+
+	// lastAccount has been the only one served since switchedAt.
+	lastAccount uint64
+	switchedAt  time.Duration
 }
 
-// Foreground notes that a client was served.
-func (l *Lane) Foreground() {
+// Foreground notes that a client was served, for some account.
+func (l *Lane) Foreground(account uint64) {
+	if account != l.lastAccount {
+		l.lastAccount, l.switchedAt = account, l.Now()
+	}
 	l.requests++
 	if l.requests < busyRequests {
 		return
@@ -38,6 +45,22 @@ func (l *Lane) Foreground() {
 		l.busyUntil = now + busyWindow
 	}
 	l.requests, l.windowStart = 0, now
+}
+
+// RestAfter returns how long an account should wait between two pieces of bulk work, the first of
+// which took some time. It is zero unless the lane has lately served clients of other accounts.
+func (l *Lane) RestAfter(account uint64, took time.Duration) time.Duration {
+	if account == l.lastAccount && l.Now()-l.switchedAt >= busyWindow {
+		return 0
+	}
+	return l.rest(took)
+}
+
+func (l *Lane) rest(took time.Duration) time.Duration {
+	if l.Now() >= l.busyUntil {
+		return 0
+	}
+	return min(took*restFactor, maxRest)
 }
 
 // Background runs job when the lane can spare the time. The job must call finish once.
@@ -60,11 +83,7 @@ func (l *Lane) startJobs() {
 		l.waiting = l.waiting[1:]
 		l.running++
 		job(func() {
-			var rest time.Duration
-			if now := l.Now(); now < l.busyUntil {
-				rest = min((now-start)*restFactor, maxRest)
-			}
-			l.After(rest, func() {
+			l.After(l.rest(l.Now()-start), func() {
 				l.running--
 				l.startJobs()
 			})

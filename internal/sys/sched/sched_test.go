@@ -87,7 +87,7 @@ func TestBackgroundWorkYieldsToClients(t *testing.T) {
 
 	const took = 10 * time.Millisecond
 	for range busyRequests {
-		d.Foreground()
+		d.Foreground(1)
 	}
 	after(took, idleJobs)
 	for _, finish := range running {
@@ -95,6 +95,30 @@ func TestBackgroundWorkYieldsToClients(t *testing.T) {
 	}
 	after(restFactor*took-1, idleJobs)
 	after(1, idleJobs+1)
+}
+
+func TestBulkWorkRestsOnlyWhileTheLaneServesAnotherAccount(t *testing.T) {
+	const took = time.Millisecond
+	d := newDiary()
+	serve := func(account uint64) {
+		for range 2 * busyRequests {
+			d.Foreground(account)
+		}
+	}
+	expect := func(account uint64, want time.Duration) {
+		t.Helper()
+		if got := d.RestAfter(account, took); got != want {
+			t.Errorf("account %d rests for %v, want %v", account, got, want)
+		}
+	}
+	serve(1)
+	serve(2)
+	expect(2, restFactor*took)
+	d.clock.now += busyWindow
+	expect(1, 0)
+	serve(2)
+	expect(1, restFactor*took)
+	expect(2, 0)
 }
 
 func TestBackgroundWorkWaitsWhileItIsHeld(t *testing.T) {
@@ -114,7 +138,7 @@ func TestTheDelayCountsTimeWithoutACoreWhileThereAreClients(t *testing.T) {
 	for clients, want := range map[int]time.Duration{0: 0, busyRequests: away - probeInterval} {
 		d := newDiary()
 		for range clients {
-			d.Foreground()
+			d.Foreground(1)
 		}
 		d.MeasureDelay()
 		d.clock.now += away

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -68,6 +69,9 @@ func (w windows) open(env shard.Env, key string, length time.Duration, serve fun
 		}
 	}
 	merged.Memory = all[0].Memory
+	merged.Cancelled = func() bool {
+		return !slices.ContainsFunc(all, func(req *shard.Request) bool { return !req.Abandoned() })
+	}
 	serve(merged, len(all))
 }
 

@@ -1,13 +1,16 @@
 package query
 
 import (
+	"bytes"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
-// Pages of large records are read one at a time. Side by side they would finish no sooner, but
-// would each hold megabytes, and put them all in the links ahead of the other lookups' messages.
+// An account's pages of large records are read one at a time. Side by side they would finish no sooner,
+// but would each hold megabytes, and put them all in the links ahead of the other lookups' messages.
+// Even one delays the lookups that meet it, so while other accounts use the lane, each is followed by a rest.
 
 const (
 	// A scan is large if one round of its checks may fetch this much.
@@ -16,10 +19,13 @@ const (
 	maxLargeTurn = 20 * time.Millisecond
 )
 
-// largeScans are the scans that wait for their turn. Open requests bound them.
+// largeScans are an account's scans that wait for their turn. Open requests bound them.
+// It exists from the first one's turn until the rest after the last.
 type largeScans struct {
 	waiting []largeScan
-	running bool
+	// The scan that came last was of this value, and needed this room for each record.
+	value       []byte
+	recordBytes int
 }
 
 type largeScan struct {
@@ -35,31 +41,56 @@ func (s *Server) scanAgain(next largeScan, checks int) {
 		s.startScan(next.req, next.plan, next.recordBytes, next.done)
 		return
 	}
-	s.large.waiting = append(s.large.waiting, next)
-	s.startNextLarge()
+	account := next.req.Account
+	queue, busy := s.large[account]
+	if !busy {
+		queue = &largeScans{}
+		s.large[account] = queue
+	}
+	queue.waiting = append(queue.waiting, next)
+	queue.value, queue.recordBytes = next.plan.Value, next.recordBytes
+	if !busy {
+		s.startNextLarge(account)
+	}
 }
 
-func (s *Server) startNextLarge() {
-	for !s.large.running && len(s.large.waiting) > 0 {
-		next := s.large.waiting[0]
-		s.large.waiting[0] = largeScan{}
-		s.large.waiting = s.large.waiting[1:]
-		if next.req.Answered() {
-			continue
-		}
-		s.large.running = true
-		ended := false
-		endTurn := func() {
-			if !ended {
-				ended = true
-				s.large.running = false
-				s.startNextLarge()
-			}
-		}
-		s.env.After(maxLargeTurn, endTurn)
-		s.startScan(next.req, next.plan, next.recordBytes, func(pg page) {
-			next.done(pg)
-			endTurn()
-		})
+// joinLarge queues a scan that is like the account's last large one, and reports whether it did.
+// To find out again that the records are large, every source would have to read one.
+func (s *Server) joinLarge(req *shard.Request, p plan, done func(page)) bool {
+	queue := s.large[req.Account]
+	if queue == nil || len(queue.waiting) == 0 || !p.Whole || p.Limit*queue.recordBytes < largePageBytes || !bytes.Equal(p.Value, queue.value) {
+		return false
 	}
+	queue.waiting = append(queue.waiting, largeScan{req, p, queue.recordBytes, done})
+	return true
+}
+
+func (s *Server) startNextLarge(account uint64) {
+	queue := s.large[account]
+	for len(queue.waiting) > 0 {
+		next := queue.waiting[0]
+		queue.waiting[0] = largeScan{}
+		queue.waiting = queue.waiting[1:]
+		if !next.req.Abandoned() {
+			s.takeTurn(account, next)
+			return
+		}
+		next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
+	}
+	delete(s.large, account)
+}
+
+func (s *Server) takeTurn(account uint64, next largeScan) {
+	began, ended := s.env.Now(), false
+	endTurn := func() {
+		if !ended {
+			ended = true
+			s.env.After(s.env.RestAfter(account, s.env.Now()-began), func() { s.startNextLarge(account) })
+		}
+	}
+	s.env.After(maxLargeTurn, endTurn)
+	s.startScan(next.req, next.plan, next.recordBytes, func(pg page) {
+		next.done(pg)
+		endTurn()
+	})
 }

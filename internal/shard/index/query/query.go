@@ -9,7 +9,7 @@
 //	plan.go      checking a query and its tokens
 //	lookup.go    lookups by a unique value
 //	scan.go      one bucket's rows, and checking them on read
-//	large.go     reading pages of large records one at a time
+//	large.go     reading pages of large records one at a time, with rests
 //	scatter.go   scatter-gather over the buckets of a spread value
 //	coalesce.go  one answer for identical queries, and relays
 //	page.go      a page, and its forms on the wire
@@ -67,7 +67,7 @@ type Server struct {
 	options  Options
 
 	windows windows
-	large   largeScans
+	large   map[uint64]*largeScans // by account
 	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
 	watching  []*scan
 	spareRows []state.Entry // see recycle
@@ -75,12 +75,12 @@ type Server struct {
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.
 func NewLeader(s *state.State, term shard.Replica, view View, hotspots Hotspots, options Options) *Server {
-	return &Server{state: s, env: term, view: view, hotspots: hotspots, options: options, windows: windows{}}
+	return &Server{state: s, env: term, view: view, hotspots: hotspots, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
 }
 
 // NewFollower makes the Server of a replica for the times when it does not lead. It is called with TryServe.
 func NewFollower(s *state.State, env shard.Replica, view View, options Options) *Server {
-	return &Server{state: s, env: env, view: view, options: options, windows: windows{}}
+	return &Server{state: s, env: env, view: view, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
 }
 
 func (s *Server) follower() bool { return s.hotspots == nil }

@@ -49,7 +49,9 @@ type scan struct {
 
 // scanBucket makes a page of this shard's own rows. The View must have been awaited.
 func (s *Server) scanBucket(req *shard.Request, p plan, done func(page)) {
-	s.startScan(req, p, usualRecordBytes, done)
+	if !s.joinLarge(req, p, done) {
+		s.startScan(req, p, usualRecordBytes, done)
+	}
 }
 
 func (s *Server) startScan(req *shard.Request, p plan, recordBytes int, done func(page)) {

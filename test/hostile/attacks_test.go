@@ -107,6 +107,21 @@ var attacks = []attack{
 	}},
 }
 
+// wideTable is about the costliest schema that one small node accepts. It takes long to make, so only the benchmark does.
+var wideTable = attack{"an_admin_keeps_a_wide_table", func(c *target, repeat repeater) {
+	_, secret := c.key("scratch", api.Grant_ADMIN)
+	table := c.dial(client.Config{TLS: c.anonymous, APIKey: secret}).Table("scratch")
+	must(c, table.Create(c.Context(), client.TableSpec{Key: []string{"id"}, Shards: 300}))
+	must(c, table.Index("wide").Create(c.Context(), client.IndexSpec{Partition: []string{"a"}, Shards: 112}))
+	must(c, table.Index("wide").AwaitReady(c.Context(), nil))
+	repeat(1, func(ctx context.Context, _ local.Node) {
+		<-ctx.Done()
+		if err := table.Drop(c.Context()); err != nil {
+			c.Error(err)
+		}
+	})
+}}
+
 const healthCheck = "/grpc.health.v1.Health/Check"
 
 func (c *target) readCatalog() {

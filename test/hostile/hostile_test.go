@@ -153,7 +153,7 @@ func BenchmarkShop(b *testing.B) {
 		return took[len(took)*99/100].Seconds() * 1000
 	}
 	cpus := takeSeats(b)
-	for _, a := range attacks {
+	for _, a := range append(attacks, wideTable) {
 		b.Run(a.name, func(b *testing.B) {
 			c := start(b, cpus)
 			var calm, attacked []time.Duration

@@ -23,10 +23,13 @@ type rounds struct {
 	round   uint64 // the last one started
 	sentAt  time.Duration
 	wanted  bool
+	// passed are the routine barriers that have passed, and whose work has yet to run.
+	passed []func()
 }
 
 type barrierRound struct {
 	round, index uint64
+	routine      bool
 	done         func()
 }
 
@@ -38,9 +41,9 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		done()
 		return
 	}
-	c := &t.rounds
-	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done})
-	if req.Priority() != wire.Routine {
+	c, routine := &t.rounds, req.Priority() == wire.Routine
+	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, routine: routine, done: done})
+	if !routine {
 		t.wantRound()
 	}
 }
@@ -151,6 +154,31 @@ func (t *term) releaseBarriers() {
 		}
 		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
 		invariant.Check(t.r.applied.Term == t.number, "a leader reads only once it has applied every earlier term")
-		first.done()
+		if first.routine {
+			t.postpone(first.done)
+		} else {
+			first.done()
+		}
 	}
+}
+
+// postpone runs routine work in an ordinary event. A round's answer is urgent and cannot yield, and
+// one frame of them may release the refreshes of every index shard at every one of the node's base shards.
+func (t *term) postpone(done func()) {
+	c, lane := &t.rounds, t.r.set.Lane
+	c.passed = append(c.passed, done)
+	if len(c.passed) > 1 {
+		return
+	}
+	lane.Post(func() {
+		passed := c.passed
+		c.passed = nil
+		for _, done := range passed {
+			if !t.current() {
+				return
+			}
+			done()
+			lane.Yield()
+		}
+	})
 }

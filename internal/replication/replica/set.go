@@ -259,6 +259,7 @@ func (s *Set) Reports() (reports []*wire.Report, replicas int) {
 		if report := r.report(); report != nil {
 			reports = append(reports, report)
 		}
+		s.Lane.Yield()
 	}
 	return reports, len(s.replicas)
 }

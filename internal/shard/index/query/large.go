@@ -15,6 +15,8 @@ import (
 const (
 	// A scan is large if one round of its checks may fetch this much.
 	largePageBytes = MaxPageBytes / 2
+	// While other accounts use the lane, a large scan fetches no more in a round than an ordinary one may.
+	sharedRoundBytes = maxChecks * usualRecordBytes
 	// maxLargeTurn keeps a page that waits for a source, or has failed, from holding up the rest.
 	maxLargeTurn = 20 * time.Millisecond
 )
@@ -89,6 +91,9 @@ func (s *Server) takeTurn(account uint64, next largeScan) {
 		}
 	}
 	s.env.After(maxLargeTurn, endTurn)
+	if s.env.RestAfter(account, maxLargeTurn) > 0 {
+		next.plan.roundBytes = sharedRoundBytes
+	}
 	s.startScan(next.req, next.plan, next.recordBytes, func(pg page) {
 		next.done(pg)
 		endTurn()

@@ -130,7 +130,7 @@ func (sc *scan) take(want int) (unchecked []state.Entry, size int) {
 	// An entry's included fields may trail its record, so they satisfy no filter.
 	needsRecord := sc.plan.Whole || sc.plan.Filtered()
 	sc.server.view.Scan(sc.plan.Plan, sc.lo, sc.hi, func(e state.Entry, trusted bool) bool {
-		if want == 0 || len(unchecked) == maxChecks || max(size, len(unchecked)*sc.recordBytes) >= MaxPageBytes {
+		if want == 0 || len(unchecked) == maxChecks || max(size, len(unchecked)*sc.recordBytes) >= sc.plan.roundBytes {
 			sc.horizon = last
 			return false
 		}

@@ -12,10 +12,6 @@ import (
 // CatalogShard is the id of the shard that holds the catalog.
 const CatalogShard uint32 = 1
 
-// ClusterHeader is the metadata in which a client that routes by itself names its
-// cluster, as ClusterName spells it. Shard ids mean nothing in any other.
-const ClusterHeader = "ledgerline-cluster"
-
 // ClusterName returns a cluster's id as text.
 func ClusterName(cluster uint64) string { return fmt.Sprintf("%016x", cluster) }
 

@@ -1029,14 +1029,14 @@ func (x *QueryReply) GetRelays() uint32 {
 	return 0
 }
 
-// NativeHello opens a framed connection, which does what Records.Direct does at less
-// cost: docs/api.md describes it. The answer is a NativeReply, with an error or none.
+// NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
+// docs/api.md describes it. The answer is a NativeReply, with an error or none.
 type NativeHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster that the client means.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	ApiKey  string `protobuf:"bytes,2,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
-	// The client is a node's own, which passes on others' calls. With TLS it needs a node's certificate.
+	// The client is a node's gateway, which passes on others' calls. With TLS it needs a node's certificate.
 	Gateway       bool `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1093,50 +1093,6 @@ func (x *NativeHello) GetGateway() bool {
 	return false
 }
 
-type DirectRequests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*NativeRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DirectRequests) Reset() {
-	*x = DirectRequests{}
-	mi := &file_api_data_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DirectRequests) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DirectRequests) ProtoMessage() {}
-
-func (x *DirectRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DirectRequests.ProtoReflect.Descriptor instead.
-func (*DirectRequests) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *DirectRequests) GetRequests() []*NativeRequest {
-	if x != nil {
-		return x.Requests
-	}
-	return nil
-}
-
 // NativeRequest holds one operation, or none as a ping. Table and index names
 // are ignored: the shard decides. A query goes to its value's first bucket.
 type NativeRequest struct {
@@ -1150,9 +1106,9 @@ type NativeRequest struct {
 	Get            *GetRequest   `protobuf:"bytes,6,opt,name=get,proto3" json:"get,omitempty"`
 	Scan           *ScanRequest  `protobuf:"bytes,7,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query          *QueryRequest `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
-	// The client cannot reach the shard's leader, and this node is to ask in its
-	// place. A write must then have a request id.
-	Forward bool `protobuf:"varint,9,opt,name=forward,proto3" json:"forward,omitempty"`
+	// If not 0, a node that the client cannot reach. This node forwards the request there, once, and passes back the answer.
+	// It may arrive twice, so a write must have a request id and be marked as a retry, and only a logged result settles it.
+	NextHop uint32 `protobuf:"varint,9,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// Instead of an operation: the request with this id is no longer wanted. It still gets its
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -1164,7 +1120,7 @@ type NativeRequest struct {
 
 func (x *NativeRequest) Reset() {
 	*x = NativeRequest{}
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1132,7 @@ func (x *NativeRequest) String() string {
 func (*NativeRequest) ProtoMessage() {}
 
 func (x *NativeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1145,7 @@ func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
 func (*NativeRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{13}
+	return file_api_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NativeRequest) GetId() uint64 {
@@ -1248,11 +1204,11 @@ func (x *NativeRequest) GetQuery() *QueryRequest {
 	return nil
 }
 
-func (x *NativeRequest) GetForward() bool {
+func (x *NativeRequest) GetNextHop() uint32 {
 	if x != nil {
-		return x.Forward
+		return x.NextHop
 	}
-	return false
+	return 0
 }
 
 func (x *NativeRequest) GetCancel() bool {
@@ -1269,50 +1225,6 @@ func (x *NativeRequest) GetAccount() uint64 {
 	return 0
 }
 
-type DirectReplies struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*NativeReply         `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DirectReplies) Reset() {
-	*x = DirectReplies{}
-	mi := &file_api_data_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DirectReplies) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DirectReplies) ProtoMessage() {}
-
-func (x *DirectReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DirectReplies.ProtoReflect.Descriptor instead.
-func (*DirectReplies) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *DirectReplies) GetReplies() []*NativeReply {
-	if x != nil {
-		return x.Replies
-	}
-	return nil
-}
-
 type NativeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1327,7 +1239,7 @@ type NativeReply struct {
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[15]
+	mi := &file_api_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1251,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[15]
+	mi := &file_api_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1264,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{15}
+	return file_api_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -1510,9 +1422,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\bR\agateway\"J\n" +
-	"\x0eDirectRequests\x128\n" +
-	"\brequests\x18\x01 \x03(\v2\x1c.ledgerline.v1.NativeRequestR\brequests\"\x8c\x03\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\"\x8d\x03\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1522,25 +1432,22 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05write\x18\x05 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12+\n" +
 	"\x03get\x18\x06 \x01(\v2\x19.ledgerline.v1.GetRequestR\x03get\x12.\n" +
 	"\x04scan\x18\a \x01(\v2\x1a.ledgerline.v1.ScanRequestR\x04scan\x121\n" +
-	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aforward\x18\t \x01(\bR\aforward\x12\x16\n" +
+	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x19\n" +
+	"\bnext_hop\x18\t \x01(\rR\anextHop\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
-	"\aaccount\x18\x0f \x01(\x04R\aaccount\"E\n" +
-	"\rDirectReplies\x124\n" +
-	"\areplies\x18\x01 \x03(\v2\x1a.ledgerline.v1.NativeReplyR\areplies\"\x84\x02\n" +
+	"\aaccount\x18\x0f \x01(\x04R\aaccount\"\x84\x02\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05write\x12)\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyR\x03get\x12,\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyR\x04scan\x12/\n" +
-	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query2\xcf\x02\n" +
+	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query2\x84\x02\n" +
 	"\aRecords\x12?\n" +
 	"\x05Write\x12\x1b.ledgerline.v1.WriteRequest\x1a\x19.ledgerline.v1.WriteReply\x129\n" +
 	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12<\n" +
 	"\x04Scan\x12\x1a.ledgerline.v1.ScanRequest\x1a\x18.ledgerline.v1.ScanReply\x12?\n" +
-	"\x05Query\x12\x1b.ledgerline.v1.QueryRequest\x1a\x19.ledgerline.v1.QueryReply\x12I\n" +
-	"\x06Direct\x12\x1d.ledgerline.v1.DirectRequests\x1a\x1c.ledgerline.v1.DirectReplies(\x010\x01B&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x05Query\x12\x1b.ledgerline.v1.QueryRequest\x1a\x19.ledgerline.v1.QueryReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_data_proto_rawDescOnce sync.Once
@@ -1555,27 +1462,25 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_data_proto_goTypes = []any{
-	(Error_Code)(0),        // 0: ledgerline.v1.Error.Code
-	(WriteRequest_Op)(0),   // 1: ledgerline.v1.WriteRequest.Op
-	(Condition_Op)(0),      // 2: ledgerline.v1.Condition.Op
-	(*Error)(nil),          // 3: ledgerline.v1.Error
-	(*WriteRequest)(nil),   // 4: ledgerline.v1.WriteRequest
-	(*WriteReply)(nil),     // 5: ledgerline.v1.WriteReply
-	(*GetRequest)(nil),     // 6: ledgerline.v1.GetRequest
-	(*GetReply)(nil),       // 7: ledgerline.v1.GetReply
-	(*ScanRequest)(nil),    // 8: ledgerline.v1.ScanRequest
-	(*ScanReply)(nil),      // 9: ledgerline.v1.ScanReply
-	(*QueryRequest)(nil),   // 10: ledgerline.v1.QueryRequest
-	(*Bound)(nil),          // 11: ledgerline.v1.Bound
-	(*Condition)(nil),      // 12: ledgerline.v1.Condition
-	(*QueryReply)(nil),     // 13: ledgerline.v1.QueryReply
-	(*NativeHello)(nil),    // 14: ledgerline.v1.NativeHello
-	(*DirectRequests)(nil), // 15: ledgerline.v1.DirectRequests
-	(*NativeRequest)(nil),  // 16: ledgerline.v1.NativeRequest
-	(*DirectReplies)(nil),  // 17: ledgerline.v1.DirectReplies
-	(*NativeReply)(nil),    // 18: ledgerline.v1.NativeReply
+	(Error_Code)(0),       // 0: ledgerline.v1.Error.Code
+	(WriteRequest_Op)(0),  // 1: ledgerline.v1.WriteRequest.Op
+	(Condition_Op)(0),     // 2: ledgerline.v1.Condition.Op
+	(*Error)(nil),         // 3: ledgerline.v1.Error
+	(*WriteRequest)(nil),  // 4: ledgerline.v1.WriteRequest
+	(*WriteReply)(nil),    // 5: ledgerline.v1.WriteReply
+	(*GetRequest)(nil),    // 6: ledgerline.v1.GetRequest
+	(*GetReply)(nil),      // 7: ledgerline.v1.GetReply
+	(*ScanRequest)(nil),   // 8: ledgerline.v1.ScanRequest
+	(*ScanReply)(nil),     // 9: ledgerline.v1.ScanReply
+	(*QueryRequest)(nil),  // 10: ledgerline.v1.QueryRequest
+	(*Bound)(nil),         // 11: ledgerline.v1.Bound
+	(*Condition)(nil),     // 12: ledgerline.v1.Condition
+	(*QueryReply)(nil),    // 13: ledgerline.v1.QueryReply
+	(*NativeHello)(nil),   // 14: ledgerline.v1.NativeHello
+	(*NativeRequest)(nil), // 15: ledgerline.v1.NativeRequest
+	(*NativeReply)(nil),   // 16: ledgerline.v1.NativeReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
@@ -1584,32 +1489,28 @@ var file_api_data_proto_depIdxs = []int32{
 	11, // 3: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
 	12, // 4: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
 	2,  // 5: ledgerline.v1.Condition.op:type_name -> ledgerline.v1.Condition.Op
-	16, // 6: ledgerline.v1.DirectRequests.requests:type_name -> ledgerline.v1.NativeRequest
-	4,  // 7: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 8: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	8,  // 9: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	10, // 10: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	18, // 11: ledgerline.v1.DirectReplies.replies:type_name -> ledgerline.v1.NativeReply
-	3,  // 12: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 13: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 14: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	9,  // 15: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	13, // 16: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	4,  // 17: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 18: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 19: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	10, // 20: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	15, // 21: ledgerline.v1.Records.Direct:input_type -> ledgerline.v1.DirectRequests
-	5,  // 22: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 23: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 24: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	13, // 25: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	17, // 26: ledgerline.v1.Records.Direct:output_type -> ledgerline.v1.DirectReplies
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 6: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 7: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	8,  // 8: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	10, // 9: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	3,  // 10: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 11: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 12: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	9,  // 13: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	13, // 14: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	4,  // 15: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 16: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 17: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	10, // 18: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	5,  // 19: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 20: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 21: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	13, // 22: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -1626,7 +1527,7 @@ func file_api_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

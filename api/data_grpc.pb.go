@@ -19,27 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Records_Write_FullMethodName  = "/ledgerline.v1.Records/Write"
-	Records_Get_FullMethodName    = "/ledgerline.v1.Records/Get"
-	Records_Scan_FullMethodName   = "/ledgerline.v1.Records/Scan"
-	Records_Query_FullMethodName  = "/ledgerline.v1.Records/Query"
-	Records_Direct_FullMethodName = "/ledgerline.v1.Records/Direct"
+	Records_Write_FullMethodName = "/ledgerline.v1.Records/Write"
+	Records_Get_FullMethodName   = "/ledgerline.v1.Records/Get"
+	Records_Scan_FullMethodName  = "/ledgerline.v1.Records/Scan"
+	Records_Query_FullMethodName = "/ledgerline.v1.Records/Query"
 )
 
 // RecordsClient is the client API for Records service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Records reads and writes records. Any node takes any unary call. Errors come
+// Records reads and writes records. Any node takes any call. Errors come
 // as a gRPC status with an Error in its details.
 type RecordsClient interface {
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetReply, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error)
 	Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryReply, error)
-	// Direct is for clients that route by themselves. Each request names a shard
-	// that this node holds, and replies come in any order.
-	Direct(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DirectRequests, DirectReplies], error)
 }
 
 type recordsClient struct {
@@ -90,33 +86,17 @@ func (c *recordsClient) Query(ctx context.Context, in *QueryRequest, opts ...grp
 	return out, nil
 }
 
-func (c *recordsClient) Direct(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DirectRequests, DirectReplies], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Records_ServiceDesc.Streams[0], Records_Direct_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[DirectRequests, DirectReplies]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Records_DirectClient = grpc.BidiStreamingClient[DirectRequests, DirectReplies]
-
 // RecordsServer is the server API for Records service.
 // All implementations must embed UnimplementedRecordsServer
 // for forward compatibility.
 //
-// Records reads and writes records. Any node takes any unary call. Errors come
+// Records reads and writes records. Any node takes any call. Errors come
 // as a gRPC status with an Error in its details.
 type RecordsServer interface {
 	Write(context.Context, *WriteRequest) (*WriteReply, error)
 	Get(context.Context, *GetRequest) (*GetReply, error)
 	Scan(context.Context, *ScanRequest) (*ScanReply, error)
 	Query(context.Context, *QueryRequest) (*QueryReply, error)
-	// Direct is for clients that route by themselves. Each request names a shard
-	// that this node holds, and replies come in any order.
-	Direct(grpc.BidiStreamingServer[DirectRequests, DirectReplies]) error
 	mustEmbedUnimplementedRecordsServer()
 }
 
@@ -138,9 +118,6 @@ func (UnimplementedRecordsServer) Scan(context.Context, *ScanRequest) (*ScanRepl
 }
 func (UnimplementedRecordsServer) Query(context.Context, *QueryRequest) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Query not implemented")
-}
-func (UnimplementedRecordsServer) Direct(grpc.BidiStreamingServer[DirectRequests, DirectReplies]) error {
-	return status.Error(codes.Unimplemented, "method Direct not implemented")
 }
 func (UnimplementedRecordsServer) mustEmbedUnimplementedRecordsServer() {}
 func (UnimplementedRecordsServer) testEmbeddedByValue()                 {}
@@ -235,13 +212,6 @@ func _Records_Query_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Records_Direct_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RecordsServer).Direct(&grpc.GenericServerStream[DirectRequests, DirectReplies]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Records_DirectServer = grpc.BidiStreamingServer[DirectRequests, DirectReplies]
-
 // Records_ServiceDesc is the grpc.ServiceDesc for Records service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -266,13 +236,6 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Records_Query_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Direct",
-			Handler:       _Records_Direct_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "api/data.proto",
 }

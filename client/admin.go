@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
 const (
@@ -64,7 +64,7 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 		// behind only costs time: calls refresh it before they rely on it to refuse.
 		return reply, nil
 	case doubt != nil && errors.Is(err, ErrUnavailable):
-		return nil, withCause(ctx, doubt)
+		return nil, dispatch.WithCause(ctx, doubt)
 	}
 	return nil, err
 }
@@ -82,11 +82,7 @@ func moreTelling(latest, earlier *api.Error) *api.Error {
 func (c *Client) IndexStatus(ctx context.Context, req *api.IndexName) (*api.IndexStatusReply, error) {
 	status, err := askFor(ctx, c, api.AdminClient.IndexStatus, req)
 	if status.GetIndex().GetState() == api.Index_READY {
-		// The copy follows now, or it would call the index unready if the catalog went down.
-		_ = c.resolve(ctx, c.deadline(ctx, time.Now()), func(view *topology.View) error {
-			_, _, err := c.readyIndex(view, req.Table, req.Index)
-			return err
-		})
+		c.data.ExpectReady(ctx, req)
 	}
 	return status, err
 }
@@ -139,11 +135,11 @@ func askFor[Request, Reply any](ctx context.Context, c *Client,
 // to several nodes at once: a change left behind at a frozen node could take
 // effect much later.
 func (c *Client) ask(ctx context.Context, f func(context.Context, api.AdminClient) error) error {
-	bounded, cancel := context.WithDeadline(ctx, c.deadline(ctx, time.Now()))
+	bounded, cancel := context.WithDeadline(ctx, c.data.Deadline(ctx, time.Now()))
 	defer cancel()
-	defer context.AfterFunc(c.crew.Life, cancel)()
+	defer context.AfterFunc(c.life, cancel)()
 	var last *api.Error
-	for round := 0; c.crew.Life.Err() == nil; round++ {
+	for round := 0; c.life.Err() == nil; round++ {
 		node, err := c.probe(bounded)
 		if err == nil {
 			if err = f(bounded, node); err == nil {
@@ -162,10 +158,17 @@ func (c *Client) ask(ctx context.Context, f func(context.Context, api.AdminClien
 		select {
 		case <-time.After(backoff(round)):
 		case <-bounded.Done():
-			return withCause(ctx, last)
+			return dispatch.WithCause(ctx, last)
 		}
 	}
-	return closedError()
+	return dispatch.Closed()
+}
+
+// backoff returns the pause after some failures in a row. It stays between 5 and
+// 25 ms for as long as a failover takes, and then grows to at most 200 ms.
+func backoff(failures int) time.Duration {
+	const least, spread, steady = 5 * time.Millisecond, 20 * time.Millisecond, 16
+	return (least + rand.N(spread)) << min(failures/steady, 3)
 }
 
 // probe returns the first node to answer with its copy of the catalog.
@@ -273,7 +276,7 @@ func (a *admin) connection(address string, connect func(string) (*grpc.ClientCon
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.closed {
-		return nil, closedError()
+		return nil, dispatch.Closed()
 	}
 	if a.conns[address] == nil {
 		conn, err := connect(address)

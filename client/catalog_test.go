@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
 func TestCopyIsRefreshedBeforeItRefuses(t *testing.T) {
@@ -58,7 +58,7 @@ func TestRefreshesAreShared(t *testing.T) {
 	}
 	calls.Wait()
 	f.with(func() {
-		if most := 1 + int(time.Since(began)/refreshGap); f.freshReads > most {
+		if most := 1 + int(time.Since(began)/dispatch.RefreshGap); f.freshReads > most {
 			t.Errorf("the catalog was read %d times, and %d is the most", f.freshReads, most)
 		}
 	})
@@ -106,14 +106,6 @@ func TestDialsPastFrozenAndDeadNodes(t *testing.T) {
 	}
 }
 
-func TestGivenViewNeedsNoCatalog(t *testing.T) {
-	f := newFake(t)
-	f.catalogDown, f.copied = true, &api.Delta{}
-	view := new(topology.View).Apply(f.catalog)
-	_, err := f.dial(Config{View: func() *topology.View { return view }}).Get(t.Context(), get())
-	wantError(t, err, nil)
-}
-
 func TestScanFillsPagesAcrossShards(t *testing.T) {
 	f := newFake(t)
 	f.catalog.Tables[0].Ranges = []*api.Range{{Shard: 5}, {Shard: 6, Start: 10}, {Shard: 7, Start: 20}, {Shard: 8, Start: math.MaxUint64}}
@@ -153,6 +145,9 @@ func TestScanFillsPagesAcrossShards(t *testing.T) {
 		_, err := c.Scan(t.Context(), &api.ScanRequest{Table: "t", Cursor: damaged})
 		wantError(t, err, ErrInvalid)
 	}
-	_, err := c.Scan(t.Context(), &api.ScanRequest{Table: "t", Cursor: scanCursor{table: fakeTable + 1}.encode()})
+	f.alter(func(d *api.Delta) { d.Tables[0].Id++ })
+	_, err := c.Catalog(t.Context())
+	wantError(t, err, nil)
+	_, err = c.Scan(t.Context(), &api.ScanRequest{Table: "t", Cursor: cursors[0]})
 	wantError(t, err, ErrInvalid)
 }

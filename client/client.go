@@ -14,27 +14,17 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
-	"github.com/ledgerline/ledgerline/internal/sys/stopper"
-)
-
-const (
-	defaultTimeout = 5 * time.Second
-	defaultSilence = 30 * time.Millisecond
-	maxReplyBytes  = 1 << 30
 )
 
 // Config says how to reach a cluster.
@@ -54,44 +44,37 @@ type Config struct {
 	APIKey string
 	// Dialer, if set, makes every connection. It must return a *net.TCPConn.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
-	// View is for Ledgerline's own nodes, which have a copy of the catalog
-	// already. With it, Dial contacts nobody.
-	View func() *topology.View
 }
 
 // Client talks to one cluster.
 type Client struct {
-	config  Config
-	crew    *stopper.Crew
-	catalog catalog
-	admin   admin
-
-	links   registry[*link]         // by node
-	routes  registry[*route]        // by shard
-	indexes registry[*schema.Index] // by build
-	relays  relays
+	config Config
+	// data takes the calls on records, and admin the others.
+	data  *dispatch.Dispatcher
+	admin admin
+	// life ends at Close.
+	life context.Context
+	end  context.CancelFunc
 }
 
 // Dial returns a client once some node has given it the catalog.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	if len(config.Addresses) == 0 && config.View == nil {
+	if len(config.Addresses) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "give the address of at least one node")
 	}
 	if config.APIKey != "" && config.TLS == nil {
 		return nil, api.Errorf(api.Error_INVALID, "an API key is sent only over TLS; give the cluster's CA certificate too")
 	}
-	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
-	config.Silence = cmp.Or(config.Silence, defaultSilence)
 	if config.Dialer == nil {
 		config.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	c := &Client{config: config, crew: stopper.New()}
-	c.catalog.view.Store(&topology.View{})
-	if config.View != nil {
-		return c, nil
-	}
+	c := &Client{config: config}
+	c.life, c.end = context.WithCancel(context.Background())
+	c.data = dispatch.New(dispatch.Config{
+		Timeout: config.Timeout, Silence: config.Silence, TLS: config.TLS, APIKey: config.APIKey, Dial: config.Dialer, ReadCatalog: c.readCatalog,
+	})
 	if err := c.ask(ctx, func(context.Context, api.AdminClient) error { return nil }); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -100,7 +83,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 
 // Close ends the calls in progress and closes all connections.
 func (c *Client) Close() error {
-	c.crew.Stop()
+	c.end()
+	c.data.Close()
 	c.admin.close()
 	return nil
 }
@@ -111,53 +95,10 @@ func (c *Client) connect(address string) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(grpcutil.Credentials(c.config.TLS)),
 		grpc.WithDisableRetry(),
 		grpc.WithContextDialer(c.config.Dialer),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(dispatch.MaxReplyBytes)),
 	}
 	if c.config.APIKey != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(c.config.APIKey)))
 	}
 	return grpc.NewClient("passthrough:///"+address, options...)
-}
-
-// deadline returns when a call that begins now must end.
-func (c *Client) deadline(ctx context.Context, now time.Time) time.Time {
-	if deadline, ok := ctx.Deadline(); ok {
-		return deadline
-	}
-	return now.Add(c.config.Timeout)
-}
-
-// registry holds what the client keeps for each of the catalog's objects of one kind.
-type registry[T any] struct {
-	mu    sync.RWMutex
-	items map[uint32]T
-}
-
-func (r *registry[T]) get(id uint32, create func() T) T {
-	r.mu.RLock()
-	item, ok := r.items[id]
-	r.mu.RUnlock()
-	if ok {
-		return item
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if item, ok = r.items[id]; !ok {
-		if r.items == nil {
-			r.items = map[uint32]T{}
-		}
-		item = create()
-		r.items[id] = item
-	}
-	return item
-}
-
-func (r *registry[T]) retain(keep func(id uint32) bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for id := range r.items {
-		if !keep(id) {
-			delete(r.items, id)
-		}
-	}
 }

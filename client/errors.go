@@ -1,9 +1,7 @@
 package client
 
 import (
-	"context"
 	"errors"
-	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -40,10 +38,6 @@ var (
 	ErrOutcomeUnknown error = &api.Error{Code: api.Error_OUTCOME_UNKNOWN}
 )
 
-func closedError() *api.Error {
-	return api.Errorf(api.Error_UNAVAILABLE, "the client is closed")
-}
-
 // fromStatus returns the error that a gRPC call stands for, and whether the
 // node said so itself, as opposed to the connection failing.
 func fromStatus(err error) (_ *api.Error, answered bool) {
@@ -61,12 +55,4 @@ func fromStatus(err error) (_ *api.Error, answered bool) {
 		return api.Errorf(api.Error_FORBIDDEN, "%s", s.Message()), true
 	}
 	return api.Errorf(api.Error_UNAVAILABLE, "%s", s.Message()), false
-}
-
-// withCause lets errors.Is tell a call that its caller cancelled.
-func withCause(ctx context.Context, err *api.Error) error {
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return fmt.Errorf("%w (%w)", err, context.Canceled)
-	}
-	return err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
 func TestRemembersTheLeader(t *testing.T) {
@@ -21,8 +22,8 @@ func TestRemembersTheLeader(t *testing.T) {
 			t.Fatal(reply, err)
 		}
 	}
-	if leader := c.route(c.view().Shard(2)).belief.Load().leader; leader != 3 {
-		t.Errorf("it believes in node %d", leader)
+	if tries := len(f.requests()); tries != 6 {
+		t.Errorf("five writes took %d tries", tries)
 	}
 	if first := f.requests()[0]; first.node != 1 || first.Write.Retry {
 		t.Errorf("the first try was %v", first)
@@ -102,22 +103,13 @@ func TestUniqueLookupNeedsNoElection(t *testing.T) {
 	if _, err := c.Query(t.Context(), query("u")); err != nil {
 		t.Fatal(err)
 	}
-	if leader := c.route(c.view().Shard(3)).belief.Load().leader; leader != 1 {
-		t.Errorf("a follower's hit made it believe that node %d leads", leader)
+	// A follower's hit must not make it pass for the leader, so the next lookup goes to the leader too.
+	if _, err := c.Query(t.Context(), query("u")); err != nil {
+		t.Fatal(err)
 	}
-}
-
-func TestSlowFollowerDoesNotLeadBackToTheLostNode(t *testing.T) {
-	f := newFake(t)
-	c := f.dial(patient)
-	c.link(1).suspect.Store(true)
-	k := &call{client: c, view: c.view(), shard: c.view().Shard(2)}
-	k.route = c.route(k.shard)
-	k.redirect(k.route.belief.Load(), 2, notLeader(3).Error)
-	k.redirect(k.route.belief.Load(), 2, notLeader(1).Error)
-	if leader := k.route.belief.Load().leader; leader != 3 {
-		t.Errorf("it believes in node %d", leader)
-	}
+	f.await("the leader has both", func() bool {
+		return len(slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node != 1 })) == 2
+	})
 }
 
 // The leader gives the scripted answers in turn, and then repeats the last.
@@ -152,7 +144,7 @@ func TestWhatEndsAWrite(t *testing.T) {
 			_, err := f.dial(patient).Write(t.Context(), req)
 			wantError(t, err, test.want)
 			f.with(func() {
-				if next > 2+maxRefusals {
+				if next > 5 {
 					t.Errorf("the leader got %d tries", next)
 				}
 			})
@@ -185,7 +177,7 @@ func TestDeadline(t *testing.T) {
 		for _, timeout := range []time.Duration{10 * time.Second, time.Hour} {
 			c.Write(within(t, timeout), put())
 			tries := f.requests()
-			if sent := time.Duration(tries[len(tries)-1].TimeoutMs) * time.Millisecond; sent >= min(timeout, maxDuration) {
+			if sent := time.Duration(tries[len(tries)-1].TimeoutMs) * time.Millisecond; sent >= min(timeout, dispatch.MaxDuration) {
 				t.Errorf("%v became %v", timeout, sent)
 			}
 		}
@@ -252,7 +244,7 @@ func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 	f := newFake(t)
 	f.frozen[1] = true // To this client only: the followers go on naming it.
 	f.answer = func(node uint32, req *api.NativeRequest) *api.NativeReply {
-		if req.Forward {
+		if req.NextHop == 1 {
 			return served(node)
 		}
 		return ledBy(1)(node, req)
@@ -291,22 +283,6 @@ func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
 	for node := range f.servers {
 		if !slices.ContainsFunc(f.requests(), func(s seen) bool { return s.node == node }) {
 			t.Errorf("node %d was never asked", node)
-		}
-	}
-}
-
-func TestAFirstTrysAnswerDoesNotEndAWriteWhoseRetryIsStillOut(t *testing.T) {
-	f := newFake(t)
-	c := f.dial(patient)
-	for id, ends := range map[string]bool{"the caller's own": false, string(NewRequestID()): true} {
-		k := c.newCall()
-		k.request.Write, k.route = &api.WriteRequest{RequestId: []byte(id)}, c.route(c.view().Shard(2))
-		k.tries = append(k.tries, try{link: c.link(1)}, try{link: c.link(2), retry: true})
-		if reply, _ := k.settle(event{link: c.link(1), reply: &api.NativeReply{}}); (reply != nil) != ends {
-			t.Errorf("under id %q the call got %v", id, reply)
-		}
-		if reply, _ := k.settle(event{link: c.link(2), reply: &api.NativeReply{}}); reply == nil {
-			t.Errorf("under id %q the retry's answer did not end the call", id)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
@@ -194,7 +195,7 @@ func (n fakeNode) serve(conn *framed.Conn) {
 	}
 	for out := outbox.New(); conn.Drain(out) == nil; {
 		req, reply := &api.NativeRequest{}, &api.NativeReply{}
-		if message, err := conn.Receive(maxRequestBytes + 1024); err != nil || req.UnmarshalVTUnsafe(message) != nil {
+		if message, err := conn.Receive(dispatch.MaxRequestBytes + 1024); err != nil || req.UnmarshalVTUnsafe(message) != nil {
 			return
 		}
 		n.with(func() {

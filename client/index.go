@@ -3,11 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/record"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
 // Index is one of a table's indexes.
@@ -91,28 +90,16 @@ func (x Index) AwaitReady(ctx context.Context, watch func(*api.IndexStatusReply)
 		case api.Index_READY:
 			return nil
 		case api.Index_FAILED:
-			return buildFailed(index)
+			return dispatch.BuildFailed(index)
 		}
 		select {
 		case <-time.After(pause):
-		case <-x.table.client.crew.Life.Done():
-			return closedError()
+		case <-x.table.client.life.Done():
+			return dispatch.Closed()
 		case <-ctx.Done():
-			return withCause(ctx, api.Errorf(api.Error_INDEX_NOT_READY, "gave up waiting for index %q, whose build goes on", x.name))
+			return dispatch.WithCause(ctx, api.Errorf(api.Error_INDEX_NOT_READY, "gave up waiting for index %q, whose build goes on", x.name))
 		}
 	}
 }
 
 func (x Index) fullName() *api.IndexName { return &api.IndexName{Table: x.table.name, Index: x.name} }
-
-func buildFailed(index *api.Index) error {
-	var example string
-	switch {
-	case len(index.Unindexable) > 0:
-		first := index.Unindexable[0]
-		example = fmt.Sprintf(" (the index's status lists them; the first is %v: %s)", record.Doc(first.Key), first.Reason)
-	case len(index.Duplicates) > 0:
-		example = fmt.Sprintf(" (the index's status lists them; the first is %v)", record.Doc(index.Duplicates[0].Match))
-	}
-	return api.Errorf(api.Error_INDEX_NOT_READY, "the build of index %q failed: %s%s", index.Name, index.Failure, example)
-}

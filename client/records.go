@@ -2,89 +2,32 @@ package client
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
 func (c *Client) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	// The call sets Retry, so it needs a request of its own.
-	own := &api.WriteRequest{
-		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove,
-		RequestId: req.RequestId, Retry: req.Retry,
-		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, ReturnRecord: req.ReturnRecord,
-	}
-	if len(own.RequestId) == 0 {
-		own.RequestId = NewRequestID()
-	}
-	k := c.newCall()
-	k.request.Write = own
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
-		table, err := tableNamed(view, req.Table)
-		if err != nil {
-			return target{}, err
-		}
-		key, err := schema.WriteKey(table, req)
-		return recordShard(table, key), err
-	})
-	return reply.GetWrite(), err
+	return c.data.Write(ctx, req)
 }
 
 // Get reads a record by its key. It reflects every write acknowledged before it.
 func (c *Client) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
-	k := c.newCall()
-	k.request.Get = req
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
-		table, err := tableNamed(view, req.Table)
-		if err != nil {
-			return target{}, err
-		}
-		key, err := schema.ExactKey(table, req.Key)
-		return recordShard(table, key), err
-	})
-	return reply.GetGet(), err
+	return c.data.Get(ctx, req)
 }
 
 // Query reads one page from an index.
 func (c *Client) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	k := c.newCall()
-	k.request.Query = req
-	var id uint64 // of the value in its index
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
-		index, compiled, err := c.readyIndex(view, req.Table, req.Index)
-		if err != nil {
-			return target{}, err
-		}
-		value, err := compiled.Value(req.Match)
-		bucket := 0
-		if id = schema.Hash(value) + uint64(index.Build); len(req.Tokens) == 0 && !index.Definition.Unique {
-			bucket = c.relays.draw(id)
-		}
-		found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
-		if index.Definition.Unique && view.Size() > len(index.Ranges) {
-			// Most nodes lead none of this index, so its followers take their share. By
-			// the value, so that each caches a third; the hash's high bits chose the shard.
-			found.pick = uint16(id) | 1<<15
-		}
-		return found, err
-	})
-	if !errors.Is(err, ErrOverloaded) {
-		c.relays.note(id, reply.GetQuery().GetRelays())
-	}
-	return reply.GetQuery(), err
+	return c.data.Query(ctx, req)
 }
 
-func recordShard(table *api.Table, key []byte) target {
-	return target{shard: schema.RecordShard(table, key)}
+// Scan reads one page of a table. Pages go shard by shard, in no order that means
+// anything. A record that exists from the first page to the last is in exactly one.
+func (c *Client) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	return c.data.Scan(ctx, req)
 }
 
 // NewRequestID returns a timestamped id for a write. Any id will do, but these
 // are the cheapest for a shard, and the only ones whose retries are safe however late they come.
-func NewRequestID() []byte {
-	return schema.TimestampedID(uint64(time.Now().UnixMicro()), rand.Uint64())
-}
+func NewRequestID() []byte { return dispatch.NewRequestID() }

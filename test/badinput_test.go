@@ -1,7 +1,9 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -147,8 +150,19 @@ func grpcBadInput(c curl) {
 		}
 		c.Cleanup(func() { _ = conn.Close() })
 		records := api.NewRecordsClient(conn)
-		direct, err := records.Direct(c.Context())
+		raw, err := net.Dial("tcp", node.GRPC)
 		if err != nil {
+			c.Fatal(err)
+		}
+		native := framed.Open(c.Context(), raw, framed.FromClient, node.GRPC, nil)
+		exchange := func(message interface{ MarshalVT() ([]byte, error) }) *api.Error {
+			var reply api.NativeReply
+			if err := errors.Join(native.SendHandshake(message), native.ReceiveHandshake(&reply)); err != nil {
+				c.Fatal(err)
+			}
+			return reply.Error
+		}
+		if err := exchange(&api.NativeHello{Cluster: parsed.Cluster}); err != nil {
 			c.Fatal(err)
 		}
 		for mention, fields := range bad {
@@ -156,14 +170,9 @@ func grpcBadInput(c curl) {
 			if _, err := records.Write(c.Context(), write); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), mention) {
 				c.Errorf("got %v, want %q", err, mention)
 			}
-			_ = direct.Send(&api.DirectRequests{Requests: []*api.NativeRequest{{Id: 1, Shard: parsed.Positions[0].Shard, TimeoutMs: 60_000, Write: write}}})
-			replies, err := direct.Recv()
-			if err != nil {
-				c.Fatal(err)
-			}
-			e := replies.Replies[0].Error
+			e := exchange(&api.NativeRequest{Id: 1, Shard: parsed.Positions[0].Shard, TimeoutMs: 60_000, Write: write})
 			if named := e.GetCode() == api.Error_INVALID && strings.Contains(e.Message, mention); !named && e.GetCode() != api.Error_NOT_LEADER {
-				c.Errorf("directly: got %v, want %q", e, mention)
+				c.Errorf("in the native protocol: got %v, want %q", e, mention)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard/verify"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -43,7 +44,7 @@ func (a admin) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Delta
 	} else if view.Version > req.Since {
 		delta = view.Whole()
 	}
-	return reserveReply(ctx, rights.Redact(view, delta))
+	return limits.ReserveReply(ctx, rights.Redact(view, delta))
 }
 
 func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
@@ -83,9 +84,9 @@ func (a admin) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusRep
 		return nil, err
 	}
 	if status, err := a.catalogStatus(ctx); err == nil {
-		return reserveReply(ctx, status)
+		return limits.ReserveReply(ctx, status)
 	}
-	return reserveReply(ctx, a.surveyStatus(ctx, b.Host.View()))
+	return limits.ReserveReply(ctx, a.surveyStatus(ctx, b.Host.View()))
 }
 
 func (s *Server) catalogStatus(ctx context.Context) (*api.StatusReply, error) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
@@ -24,7 +25,7 @@ import (
 )
 
 // Every call enters here, by gRPC or by HTTP. Its caller is noted in its context
-// and authenticated, and the call is charged to an account (limits.go), before its body
+// and authenticated, and the call is charged to an account (package limits), before its body
 // is read. The method then calls authorize.
 
 type callerKey struct{}
@@ -59,9 +60,6 @@ func (s *Server) authorize(ctx context.Context, table string, right api.Grant_Ri
 	return b, rights, nil
 }
 
-// interceptor lets a gRPC call in, or says why not.
-type interceptor func(ctx context.Context, conn *ingress.Conn) (context.Context, error)
-
 func (s *Server) interceptClients(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
 	var secret string
 	for _, header := range metadata.ValueFromIncomingContext(ctx, "authorization") {
@@ -81,7 +79,7 @@ func (s *Server) enter(ctx context.Context, conn *ingress.Conn, right api.Grant_
 	if full != nil {
 		return nil, full
 	}
-	return s.begin(ctx, account)
+	return limits.Begin(ctx, s.Memory, account)
 }
 
 // interceptAnyone asks for no credentials. A call on an admitted connection is charged to whoever that belongs to.
@@ -89,7 +87,7 @@ func (s *Server) interceptAnyone(ctx context.Context, conn *ingress.Conn) (conte
 	if s.isStranger(conn) {
 		return ctx, nil
 	}
-	return s.begin(ctx, conn.Account())
+	return limits.Begin(ctx, s.Memory, conn.Account())
 }
 
 func (s *Server) interceptNodes(ctx context.Context, conn *ingress.Conn) (context.Context, error) {
@@ -130,16 +128,6 @@ func bearerSecret(header string) string {
 	return header // It matches no key, which is better than to be ignored.
 }
 
-// turnAway words a refusal by an interceptor. One that invites another try must not
-// tell the retry of a write that nothing was written: an earlier try may have been.
-func turnAway(err error, isRetry func() bool) error {
-	e, _ := errors.AsType[*api.Error](err)
-	if (e.GetCode() == api.Error_UNAVAILABLE || e.GetCode() == api.Error_OVERLOADED) && isRetry() {
-		return e.InDoubt()
-	}
-	return err
-}
-
 // guard is the interceptor for HTTP. It lets in those who have a right on all tables.
 func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -151,13 +139,13 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 		ctx := s.withCaller(withOrigin(r.Context(), r.RemoteAddr, r.URL.Path, r.TLS), certs.RoleOf(r.TLS), secret)
 		ctx, err := s.enter(ctx, connOf(r), right)
 		if err == nil {
-			defer reservationOf(ctx).Release()
+			defer limits.ReservationOf(ctx).Release()
 			w.Header().Del("Connection")
-			err = reserveBody(r, reservationOf(ctx))
+			err = reserveBody(r, limits.ReservationOf(ctx))
 		}
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline: give an API key as the password"`)
-			httpapi.Refuse(w, turnAway(err, func() bool { return httpapi.MayRetry(r) }))
+			httpapi.Refuse(w, limits.TurnAway(err, func() bool { return httpapi.MayRetry(r) }))
 			return
 		}
 		s.calls.Add(1)
@@ -169,10 +157,10 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 // reserveBody makes room for a request's body. One whose length is not announced is read here, as far as there is room.
 func reserveBody(r *http.Request, memory *quota.Reservation) error {
 	// Reading a body and decoding its JSON make a copy more than gRPC does.
-	const httpCopies, pieceBytes = copies + 1, 16 << 10
+	const httpCopies, pieceBytes = limits.Copies + 1, 16 << 10
 	if r.ContentLength >= 0 {
 		if !memory.Grow(httpCopies * int(min(r.ContentLength, httpapi.MaxBodyBytes))) {
-			return noMemory()
+			return limits.NoMemory()
 		}
 		return nil
 	}
@@ -182,7 +170,7 @@ func reserveBody(r *http.Request, memory *quota.Reservation) error {
 		n, err := io.CopyN(&read, r.Body, pieceBytes)
 		switch {
 		case !memory.Grow(httpCopies * int(n)):
-			return noMemory()
+			return limits.NoMemory()
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:

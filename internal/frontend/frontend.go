@@ -1,9 +1,15 @@
 // Package frontend answers a node's two ports: one for gRPC and framed connections,
 // and one for HTTP.
 //
-// It decides nothing about records. A client that routes by itself,
-// has its requests handed straight to the host. The other data calls go through the
-// node's own client, and Admin asks the catalog. The ports are open from the start,
+// It decides who may call, and nothing about records. Its parts are the ways in:
+//
+//	native   a client that routes by itself, whose requests go straight to the host
+//	grpcapi  plain gRPC
+//	httpapi  JSON over HTTP
+//	gateway  routes and retries the reads and writes of those two
+//	limits   what any caller may take of the node
+//
+// Administrative calls go to the catalog. The ports are open from the start,
 // so that a blank node can be found; until Attach, all else is "unavailable".
 package frontend
 
@@ -25,8 +31,10 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/frontend/audit"
+	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
+	"github.com/ledgerline/ledgerline/internal/frontend/grpcapi"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
@@ -39,13 +47,11 @@ import (
 
 const (
 	maxStreamsPerConnection = 4096
-	maxRequestBytes         = 8 << 20
-	// The windows are fixed, which spares the pings that gRPC would size them by. A stream's is what its
-	// caller may send unasked: gRPC widens it for a message that is being read.
-	connWindow, streamWindow = 16 << 20, 64 << 10
-	handshakeTimeout         = 10 * time.Second
-	idleTimeout              = 2 * time.Minute
-	drainPoll                = 5 * time.Millisecond
+	// connWindow is fixed, like a stream's, which spares the pings that gRPC would size them by.
+	connWindow       = 16 << 20
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = 2 * time.Minute
+	drainPoll        = 5 * time.Millisecond
 )
 
 // Host is what a server needs of the replica host.
@@ -64,7 +70,7 @@ type Backend struct {
 	// Damage, if set, says what the node has found wrong with its disk.
 	Damage   func() *api.Damage
 	Host     Host
-	Client   *client.Client
+	Gateway  *gateway.Gateway
 	Requests *metrics.Requests
 	// Pages serves the HTTP paths that this package does not: metrics and the console.
 	Pages http.Handler
@@ -96,12 +102,12 @@ type Server struct {
 	calls atomic.Int64
 
 	connections *ingress.Registry
-	throttle    throttle
+	throttle    limits.Throttle
 
 	// These are closed by Attach, and after that by ShareRevocations.
 	hasBackend, askedPeers chan struct{}
 
-	// life ends the sessions' framed connections.
+	// life ends the client sessions.
 	life context.Context
 	end  context.CancelFunc
 
@@ -113,7 +119,6 @@ type Server struct {
 // New returns a server that has no backend yet.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, health: health.NewServer(), connections: ingress.NewRegistry(connectionLimits(cfg))}
-	s.throttle.emptyAt = map[quota.Account]time.Time{}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.hasBackend, s.askedPeers = make(chan struct{}), make(chan struct{})
 	s.Transport.OnRefusal(s.refuseHandshake)
@@ -122,24 +127,28 @@ func New(cfg Config) *Server {
 		grpc.ForceServerCodecV2(grpcutil.Codec{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
+		grpc.StaticStreamWindowSize(grpcapi.StreamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		// This only frees what a vanished caller holds. Callers watch for themselves.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	api.RegisterRecordsServer(registrar{s, s.interceptClients}, records{Server: s})
-	api.RegisterAdminServer(registrar{s, s.interceptClients}, audited{admin{Server: s}})
-	wire.RegisterPeerServer(registrar{s, s.interceptNodes}, peer{Server: s})
+	api.RegisterRecordsServer(s.behind(s.interceptClients), records{Server: s})
+	api.RegisterAdminServer(s.behind(s.interceptClients), audited{admin{Server: s}})
+	wire.RegisterPeerServer(s.behind(s.interceptNodes), peer{Server: s})
 	s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	grpc_health_v1.RegisterHealthServer(registrar{s, s.interceptAnyone}, s.health)
+	grpc_health_v1.RegisterHealthServer(s.behind(s.interceptAnyone), s.health)
 	if s.TLS == nil {
-		reflection.Register(registrar{s, s.interceptAnyone})
+		reflection.Register(s.behind(s.interceptAnyone))
 	} else {
-		reflection.Register(registrar{s, s.interceptClients}) // Its replies are too large to give to strangers.
+		reflection.Register(s.behind(s.interceptClients)) // Its replies are too large to give to strangers.
 	}
 	s.http = s.newHTTPServer()
 	return s
+}
+
+func (s *Server) behind(intercept grpcapi.Interceptor) grpcapi.Registrar {
+	return grpcapi.Registrar{Server: s.grpc, Intercept: intercept, Throttle: &s.throttle, Calls: &s.calls}
 }
 
 // Attach lets calls in.
@@ -150,7 +159,7 @@ func (s *Server) Attach(b Backend) {
 
 // Serve answers on both listeners until Stop, or until one of them fails.
 func (s *Server) Serve(grpcListener, httpListener net.Listener) error {
-	grpcListener = s.Transport.Divert(s.connections.Listen(grpcListener), s.TLS, s.serveFramed)
+	grpcListener = s.Transport.Divert(s.connections.Listen(grpcListener), s.TLS, s.serveNative)
 	httpListener = s.connections.Listen(httpListener)
 	if s.TLS != nil {
 		httpListener = tls.NewListener(httpListener, s.TLS)
@@ -186,7 +195,6 @@ func (s *Server) Withdraw() {
 // closes all connections. It does not wait for client sessions: they
 // send again whatever is left unanswered.
 func (s *Server) Stop(ctx context.Context) {
-	// HTTP goes first, since its calls may pass through this node's gRPC port.
 	_ = s.http.Shutdown(ctx)
 	_ = s.http.Close()
 	var g errgroup.Group
@@ -209,12 +217,6 @@ func (s *Server) attached() (*Backend, error) {
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "this node has not joined a cluster yet; ask another, or see its log")
 	}
 	return nil, api.Errorf(api.Error_UNAVAILABLE, "this node is starting; ask again")
-}
-
-func overloaded(why string) *api.Error {
-	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", why)
-	err.RetryAfterMs = 50
-	return err
 }
 
 func except(expected, err error) error {

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,9 +13,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/grpcapi"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
@@ -72,7 +74,7 @@ func TestAFullNodeRefusesCallsUntilOneEnds(t *testing.T) {
 		w.WriteHeader(http.StatusNoContent)
 	}
 	s.Attach(Backend{Host: &heldHost{}, Pages: http.HandlerFunc(page)})
-	leaveRoom(s, callBytes+1<<10)
+	leaveRoom(s, limits.CallBytes+1<<10)
 
 	// The second round shows that neither calls nor refusals keep a place, or free one too many.
 	for range 2 {
@@ -87,24 +89,23 @@ func TestAFullNodeRefusesCallsUntilOneEnds(t *testing.T) {
 func TestAFullNodeRefusesStreamsUntilOneEnds(t *testing.T) {
 	s, conn := startServer(t)
 	s.Attach(Backend{Host: &heldHost{}})
-	leaveRoom(s, callBytes+streamWindow+1<<10)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	finish := func(stream api.Records_DirectClient) error {
-		must(t, stream.CloseSend())
-		_, err := stream.Recv()
+	leaveRoom(s, limits.CallBytes+grpcapi.StreamWindow+1<<10)
+	type stream = grpc_reflection_v1.ServerReflection_ServerReflectionInfoClient
+	use := func(s stream) {
+		must(t, s.Send(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}}))
+		_, err := s.Recv()
+		must(t, err)
+	}
+	finish := func(s stream) error {
+		must(t, s.CloseSend())
+		_, err := s.Recv()
 		return err
 	}
 	for range 2 {
-		last, err := api.NewRecordsClient(conn).Direct(ctx)
-		must(t, err)
-		ask(t, last, 0)
-
-		extra, err := api.NewRecordsClient(conn).Direct(ctx)
-		must(t, err)
-		wantCode(t, finish(extra), api.Error_OVERLOADED)
-
-		ask(t, last, 0)
+		last := openStream(t, conn)
+		use(last)
+		wantCode(t, finish(openStream(t, conn)), api.Error_OVERLOADED)
+		use(last)
 		if err := finish(last); !errors.Is(err, io.EOF) {
 			t.Fatalf("the last stream that fits ended with %v", err)
 		}
@@ -124,10 +125,10 @@ func TestARequestOverTheSizeLimitIsRefusedUnread(t *testing.T) {
 		if err := conn.Invoke(t.Context(), api.Records_Get_FullMethodName, size, &api.GetReply{}); status.Code(err) != want {
 			t.Errorf("a call of %d bytes: got %v, want %v", size, err, want)
 		}
-		_, stream := openDirect(t)
+		stream := openStream(t, conn)
 		must(t, except(io.EOF, stream.SendMsg(size)))
 		if _, err := stream.Recv(); status.Code(err) != want {
-			t.Errorf("a batch of %d bytes: got %v, want %v", size, err, want)
+			t.Errorf("a stream's message of %d bytes: got %v, want %v", size, err, want)
 		}
 	}
 }

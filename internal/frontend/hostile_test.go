@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -19,13 +18,14 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	document "github.com/ledgerline/ledgerline/record"
 )
@@ -62,26 +62,6 @@ func TestCancellingOrHangingUpAbandonsAClientsRequests(t *testing.T) {
 	awaitNothingHeld(t, s)
 }
 
-func TestEndingAStreamAbandonsItsRequests(t *testing.T) {
-	s, conn := startServer(t)
-	host := &heldHost{}
-	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
-	ctx, hangUp := context.WithCancel(t.Context())
-	stream, err := api.NewRecordsClient(conn).Direct(ctx)
-	must(t, err)
-	ask(t, stream, 40)
-	host.answerAll(make([]byte, 1<<18)) // They are never read.
-	must(t, stream.Send(&api.DirectRequests{Requests: []*api.NativeRequest{{Shard: 2, Get: &api.GetRequest{}}}}))
-	eventually(t, "the request", func() bool { return len(host.abandoned()) == 1 })
-	hangUp()
-	eventually(t, "it to be abandoned", func() bool { return host.abandoned()[0] })
-	host.answerAll(nil)
-	eventually(t, "the replies to be dropped", func() bool {
-		runtime.GC()
-		return s.Memory.Used() == 0
-	})
-}
-
 // hostOfATable is a heldHost whose node has the one shard of the table "t".
 type hostOfATable struct {
 	heldHost
@@ -91,6 +71,11 @@ type hostOfATable struct {
 func (h *hostOfATable) View() *topology.View { return h.view }
 
 func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
+	t.Run("on the gateway's own node", func(t *testing.T) { hangUpOnCalls(t, 1) })
+	t.Run("on another", func(t *testing.T) { hangUpOnCalls(t, 2) })
+}
+
+func hangUpOnCalls(t *testing.T, gatewayNode uint32) {
 	s, addresses := listenAndServe(t)
 	runLoop(t, s)
 	host := &hostOfATable{view: new(topology.View).Apply(&api.Delta{
@@ -98,16 +83,18 @@ func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
 		Tables: []*api.Table{{Id: 1, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}}}},
 		Shards: []*api.Shard{{Id: 2, Table: 1, PreferredLeader: 1, Members: []*api.Member{{Node: 1}}}},
 	})}
-	own, err := client.Dial(t.Context(), client.Config{View: host.View, Timeout: time.Hour})
-	must(t, err)
+	requests := metrics.NewRequests()
+	own := gateway.New(gateway.Config{Node: gatewayNode, Host: host, Dialer: &transport.Dialer{}, Memory: s.Memory, Requests: requests})
 	defer own.Close()
-	s.Attach(Backend{Host: host, Client: own, Requests: metrics.NewRequests()})
+	s.Attach(Backend{Host: host, Gateway: own, Requests: requests})
 	conn, err := grpc.NewClient(addresses[0], grpc.WithTransportCredentials(grpcutil.Credentials(nil)))
 	must(t, err)
 	defer conn.Close()
 
 	for _, call := range []func(context.Context){
 		func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, time.Hour)
+			defer cancel()
 			_, _ = api.NewRecordsClient(conn).Get(ctx, &api.GetRequest{Table: "t", Key: document.Doc{}.With("id", document.Int(1))})
 		},
 		func(ctx context.Context) {
@@ -138,22 +125,8 @@ type serialized []byte
 func (s serialized) MarshalVT() ([]byte, error) { return s, nil }
 
 func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
-	for _, conditions := range []int{maxFields, 1 << 20, 4_000_000} {
-		message := protowire.AppendBytes([]byte{1 << 3, 77, 2 << 3, 2, 8<<3 | 2}, emptyConditions(conditions))
-		var reply api.NativeReply
-		g := &session{outbox: outbox.New(), queuedSize: framed.Size, gateway: true, enqueue: func(size int, fill func([]byte)) {
-			data := make([]byte, size)
-			fill(data)
-			must(t, reply.UnmarshalVTUnsafe(data))
-		}}
-		allocations := testing.AllocsPerRun(1, func() { must(t, g.receive(message)) })
-		if reply.Id != 77 || reply.Error.GetCode() != api.Error_INVALID || allocations > 100 {
-			t.Errorf("%d conditions: %v, after %v allocations", conditions, &reply, allocations)
-		}
-	}
-
 	s, conn := startServer(t)
-	s.Attach(Backend{Host: &heldHost{}}) // It has no client, so a query that got through would panic.
+	s.Attach(Backend{Host: &heldHost{}}) // It has no gateway, so a query that got through would panic.
 	wantCode(t, conn.Invoke(t.Context(), api.Records_Query_FullMethodName, serialized(emptyConditions(1<<20)), &api.QueryReply{}), api.Error_INVALID)
 	for _, list := range []string{`"filter": [` + strings.Repeat("{},", 1<<20) + "{}]", `"tokens": [` + strings.Repeat(`"",`, 1<<20) + `""]`} {
 		reply := serveHTTP(t, s, http.MethodPost, "/v1/tables/t/indexes/x/query", `{"match": {}, `+list+"}")
@@ -167,7 +140,7 @@ func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 func TestAFramedMessageThatIsTooLargeIsSkipped(t *testing.T) {
 	s, _, address := serveClients(t)
 	g, out := admitted(t, address), outbox.New()
-	req := &api.NativeRequest{Id: 5, Shard: 2, Write: &api.WriteRequest{Fields: make([]byte, maxNativeBytes)}}
+	req := &api.NativeRequest{Id: 5, Shard: 2, Write: &api.WriteRequest{Fields: make([]byte, limits.MaxRequestBytes)}}
 	framed.Put(out, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
 	must(t, g.Drain(out))
 	if replies := g.ask(0); len(replies) != 1 || replies[0].Id != 5 || replies[0].Error.GetCode() != api.Error_INVALID {
@@ -274,36 +247,4 @@ func TestOneOfAGatewaysCallersCannotFillItsConnection(t *testing.T) {
 		t.Errorf("the greedy caller's last got %v, and the other's %v", replies[greedy-1].Error, replies[greedy].Error)
 	}
 	awaitNothingHeld(t, s)
-}
-
-func TestOnlyTheAccountThatWastesIsMadeToWait(t *testing.T) {
-	bucket, now := throttle{emptyAt: map[quota.Account]time.Time{}}, time.Now()
-	began, refusals := now, 0
-	for ; now.Sub(began) < time.Second; refusals++ {
-		now = now.Add(bucket.charge(1, refusalCost, now))
-	}
-	if want := int((time.Second + burst) / refusalCost); refusals != want || bucket.charge(2, refusalCost, now) != 0 {
-		t.Errorf("%d refusals in a second, want %d", refusals, want)
-	}
-	bucket.tick(now.Add(time.Second))
-	if len(bucket.emptyAt) != 0 {
-		t.Error("idle accounts are kept")
-	}
-}
-
-func TestLargePagesCostSomethingOnlyWhileAnotherKeyUsesTheNode(t *testing.T) {
-	var bucket throttle
-	page := outcome{full: true, page: &api.QueryReply{Records: [][]byte{make([]byte, 2<<20)}}}
-	if bucket.costOf(1, page)+bucket.costOf(loopback, outcome{})+bucket.costOf(1, page) != 0 {
-		t.Error("a key that is alone is held back")
-	}
-	if bucket.costOf(2, outcome{}) != 0 || bucket.costOf(1, page) == 0 {
-		t.Error("it is not the large page that has a cost")
-	}
-	for range sharedTicks {
-		bucket.tick(time.Now())
-	}
-	if bucket.costOf(1, page) != 0 {
-		t.Error("it is still held back after the other has gone")
-	}
 }

@@ -30,7 +30,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
 	// The API's methods check for themselves which table they are asked about.
-	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(gateway{records{Server: s}, audited{admin{Server: s}}}).ServeHTTP))
+	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(httpBackend{records{Server: s}, audited{admin{Server: s}}}).ServeHTTP))
 	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, pprof.Index))
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
@@ -86,17 +86,17 @@ func (s *Server) holdAtStart(next http.Handler) http.Handler {
 	})
 }
 
-// gateway gives the HTTP API the same methods that gRPC has.
-type gateway struct {
+// httpBackend gives the HTTP API the same methods that gRPC has.
+type httpBackend struct {
 	records
 	audited
 }
 
 // Catalog returns the whole catalog. If that is down, it returns this node's copy with the error.
-func (g gateway) Catalog(ctx context.Context) (*api.Delta, error) {
-	whole, err := g.admin.Catalog(ctx, &api.CatalogRequest{Fresh: true})
+func (b httpBackend) Catalog(ctx context.Context) (*api.Delta, error) {
+	whole, err := b.admin.Catalog(ctx, &api.CatalogRequest{Fresh: true})
 	if err != nil {
-		whole, _ = g.admin.Catalog(ctx, &api.CatalogRequest{})
+		whole, _ = b.admin.Catalog(ctx, &api.CatalogRequest{})
 	}
 	return whole, err
 }

@@ -7,16 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
-	"github.com/ledgerline/ledgerline/internal/network/ingress"
-	"github.com/ledgerline/ledgerline/internal/network/outbox"
 )
 
 func TestAnAddressHasItsShareOfConnectionsUntilOneCloses(t *testing.T) {
@@ -65,56 +61,24 @@ func TestAnAddressHasItsShareOfConnectionsUntilOneCloses(t *testing.T) {
 	}
 }
 
-func TestAStreamWithTooManyBytesInFlightRefusesRequests(t *testing.T) {
-	host, stream := openDirect(t)
+func TestASessionWithTooManyBytesInFlightRefusesRequests(t *testing.T) {
+	_, host, address := serveClients(t)
+	g := admitted(t, address)
 	const size = 1 << 20
-	large := &api.NativeRequest{Shard: 2, Write: &api.WriteRequest{RequestId: make([]byte, size)}}
-	// Each is charged twice over, and a little more. The last must also have room to come in.
-	const taken = share/(2*size) - 2
+	large := &api.NativeRequest{Id: 1, Shard: 2, Write: &api.WriteRequest{RequestId: make([]byte, size)}}
+	// Each is charged twice over, and a little more.
+	const taken = share/(2*size) - 1
 	for i := range taken {
-		if refused := ask(t, stream, 0, large); len(refused) != 0 {
+		if refused := g.askWith(0, large); len(refused) != 0 {
 			t.Fatalf("request %d fits, but got %v", i, refused)
 		}
 	}
-	if refused := ask(t, stream, 0, large); len(refused) != 1 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
+	if refused := g.askWith(0, large); len(refused) != 1 || refused[0].Error.GetCode() != api.Error_OVERLOADED {
 		t.Fatalf("got %v", refused)
 	}
 	host.answerAll(nil)
-	if replies := ask(t, stream, 0, large); len(replies) != taken {
+	if replies := g.askWith(0, large); len(replies) != taken {
 		t.Errorf("got %d replies, want those of the %d in flight and no refusal", len(replies), taken)
-	}
-}
-
-// watchedStream takes any reply, has no requests, and notes that it was asked for one.
-type watchedStream struct {
-	api.Records_DirectServer
-	read atomic.Bool
-}
-
-func (*watchedStream) SendMsg(any) error { return nil }
-
-func (w *watchedStream) RecvMsg(any) error {
-	w.read.Store(true)
-	return io.EOF
-}
-
-func TestAStreamIsNotReadWhileItsRepliesPileUp(t *testing.T) {
-	for unsent, paused := range map[int]bool{pauseAtBytes - 1: false, pauseAtBytes: true} {
-		synctest.Test(t, func(t *testing.T) {
-			stream := &watchedStream{}
-			s := &directStream{stream: stream, conn: &ingress.Conn{Life: t.Context()}, session: session{outbox: outbox.New()}, sent: make(chan struct{}, 1)}
-			s.outbox.Put(unsent, func([]byte) {})
-			go func() { _ = s.read(t.Context()) }()
-			synctest.Wait()
-			if stream.read.Load() == paused {
-				t.Errorf("with %d bytes unsent, paused is %t", unsent, !paused)
-			}
-			go func() { _ = s.write(t.Context()) }()
-			synctest.Wait()
-			if !stream.read.Load() {
-				t.Error("the stream is still paused, though its replies were sent")
-			}
-		})
 	}
 }
 

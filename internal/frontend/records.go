@@ -5,66 +5,64 @@ import (
 	"errors"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
-// records serves api.Records. The unary calls go through the node's client, so
-// that routing and retrying exist once.
+// records serves api.Records. It checks and charges each call, and passes it to the gateway.
 type records struct {
 	api.UnsafeRecordsServer
 	*Server
 }
 
 func (r records) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	return forward(ctx, r.Server, api.Grant_WRITE, (*client.Client).Write, req)
+	return pass(ctx, r.Server, api.Grant_WRITE, (*gateway.Gateway).Write, req)
 }
 
 func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
-	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Get, req)
+	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Get, req)
 }
 
 func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Scan, req)
+	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Scan, req)
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	return forward(ctx, r.Server, api.Grant_READ, (*client.Client).Query, req)
+	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Query, req)
 }
 
-type message interface{ SizeVT() int }
-
-// forward passes a call on. The context takes its account, and a hang-up, to the shard.
-func forward[Request interface {
-	message
+// pass gives a call to the gateway. The context takes its account, and a hang-up, to the shard.
+func pass[Request interface {
+	limits.Message
 	GetTable() string
-}, Reply message](ctx context.Context, s *Server, right api.Grant_Right,
-	call func(*client.Client, context.Context, Request) (Reply, error), req Request,
+}, Reply limits.Message](ctx context.Context, s *Server, right api.Grant_Right,
+	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
 ) (none Reply, _ error) {
 	b, _, err := s.authorize(ctx, req.GetTable(), right)
 	if err != nil {
-		s.throttle.delay(ctx, refusalOf(req.SizeVT()))
+		s.throttle.Delay(ctx, limits.RefusalCost(req.SizeVT()))
 		return none, err
 	}
-	o := outcome{size: req.SizeVT(), write: right == api.Grant_WRITE}
-	if o.largeLookup() {
+	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
+	if o.LargeLookup() {
 		// This cost is known beforehand, so a caller cannot get the work done and hang up on the wait.
-		s.throttle.delay(ctx, refusalOf(o.size))
-		o.size = 0
+		s.throttle.Delay(ctx, limits.RefusalCost(o.Size))
+		o.Size = 0
 	}
-	reply, err := call(b.Client, ctx, req)
-	o.err, _ = errors.AsType[*api.Error](err)
+	reply, err := call(b.Gateway, ctx, req)
+	o.Err, _ = errors.AsType[*api.Error](err)
 	if query, ok := any(req).(*api.QueryRequest); ok {
-		o.full, o.page = query.Full, any(reply).(*api.QueryReply)
+		o.Full, o.Page = query.Full, any(reply).(*api.QueryReply)
 	}
-	cost := s.throttle.costOf(quota.FromContext(ctx), o)
+	cost := s.throttle.CostOf(quota.FromContext(ctx), o)
 	switch {
 	case err != nil:
-	case o.write:
-		reservationOf(ctx).Overdraw(copies * reply.SizeVT())
+	case o.Write:
+		limits.ReservationOf(ctx).Overdraw(limits.Copies * reply.SizeVT())
 	default:
-		reply, err = reserveReply(ctx, reply)
+		reply, err = limits.ReserveReply(ctx, reply)
 	}
-	s.throttle.delay(ctx, cost)
+	s.throttle.Delay(ctx, cost)
 	return reply, err
 }

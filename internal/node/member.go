@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"syscall"
@@ -14,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/frontend"
 	"github.com/ledgerline/ledgerline/internal/frontend/console"
+	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
@@ -106,18 +105,15 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 			})
 		},
 	})
-	c, err := n.dialSelf(ctx, h)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
+	gw := gateway.New(gateway.Config{Node: self.Node.Id, Host: h, Dialer: n.dialer, Memory: n.server.Memory, Requests: requests})
+	defer gw.Close()
 	n.transport.Attach(h)
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", metrics.Handler(metrics.Sources{
 		Clients: n.server.Held, Requests: requests, Host: h, Logs: logs, Engine: engine, Certs: n.certs, Audit: n.audit,
 	}))
 	pages.Handle("GET /", console.Handler())
-	n.server.Attach(frontend.Backend{Damage: h.Damage, Host: h, Client: c, Requests: requests, Pages: pages})
+	n.server.Attach(frontend.Backend{Damage: h.Damage, Host: h, Gateway: gw, Requests: requests, Pages: pages})
 	n.Log.Info("serving", "cluster", api.ClusterName(self.Cluster), "id", self.Node.Id, "lanes", n.Lanes)
 
 	// The host outlives the context: it has to hand over, and to finish the last calls.
@@ -215,18 +211,4 @@ func (n *node) saveView(whole *api.Delta) {
 	if err != nil {
 		n.Fatal(fmt.Errorf("save the copy of the catalog: %w", err))
 	}
-}
-
-// dialSelf makes the client through which this node's unary and HTTP calls go.
-func (n *node) dialSelf(ctx context.Context, h *host.Host) (*client.Client, error) {
-	self := n.transport.Identity().Node
-	dial := func(ctx context.Context, address string) (net.Conn, error) {
-		if address == self.Address {
-			return new(net.Dialer).DialContext(ctx, "tcp", n.ownAddress)
-		}
-		return n.dialer.Dial(ctx, address)
-	}
-	return client.Dial(ctx, client.Config{
-		Addresses: []string{self.Address}, View: h.View, TLS: n.dialer.TLS, Dialer: dial,
-	})
 }

@@ -48,8 +48,6 @@ type node struct {
 	audit     *audit.Log
 	// certs is nil without TLS.
 	certs *certs.Credentials
-	// ownAddress is where the gRPC port is bound.
-	ownAddress string
 	// replicas is how many the last saved view gives this node.
 	replicas atomic.Int64
 	// caller is the last member of a cluster that dialled this node while it was blank.
@@ -128,7 +126,6 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	n.audit = audit.New(filepath.Join(n.Dir, "audit"), n.Name, n.Log)
-	n.ownAddress = grpcPort.Addr().String()
 	n.dialer = &transport.Dialer{Proxy: n.PeerProxy, TLS: dialling}
 	n.transport, err = transport.New(&wire.Identity{
 		Cluster:  n.dataDir.Cluster,

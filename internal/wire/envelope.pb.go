@@ -81,12 +81,12 @@ type Envelope struct {
 	Leadership *Leadership `protobuf:"bytes,14,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// With a reply: its request was urgent.
 	Urgent bool `protobuf:"varint,41,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// To a proxy: the node that it is for.
+	// To a node that is to forward it: the node that it is for.
 	NextHop uint32 `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
-	// From a proxy: the node that sent it.
+	// From a node that has forwarded it: the node that sent it.
 	Origin uint32 `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
-	// With either: there is no direct way, so it is passed on at once, and answered by the same way.
-	Forward bool `protobuf:"varint,32,opt,name=forward,proto3" json:"forward,omitempty"`
+	// With either: the node in the middle may hold it until its next tick.
+	Batch bool `protobuf:"varint,32,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Between the replicas of a shard: the hash of the sender's crash vector.
 	VectorHash uint64 `protobuf:"fixed64,40,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -194,9 +194,9 @@ func (x *Envelope) GetOrigin() uint32 {
 	return 0
 }
 
-func (x *Envelope) GetForward() bool {
+func (x *Envelope) GetBatch() bool {
 	if x != nil {
-		return x.Forward
+		return x.Batch
 	}
 	return false
 }
@@ -407,7 +407,7 @@ type Request struct {
 	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	TimeoutMs      uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// From a client: see NativeRequest.
-	Forward bool `protobuf:"varint,30,opt,name=forward,proto3" json:"forward,omitempty"`
+	NextHop uint32 `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
 	// A follower may answer a read, though it must ask its leader how far to catch up.
@@ -483,11 +483,11 @@ func (x *Request) GetTimeoutMs() uint32 {
 	return 0
 }
 
-func (x *Request) GetForward() bool {
+func (x *Request) GetNextHop() uint32 {
 	if x != nil {
-		return x.Forward
+		return x.NextHop
 	}
-	return false
+	return 0
 }
 
 func (x *Request) GetAccount() uint64 {
@@ -1201,7 +1201,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x9d\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x99\b\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
 	"\n" +
@@ -1213,8 +1213,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"leadership\x12\x16\n" +
 	"\x06urgent\x18) \x01(\bR\x06urgent\x12\x19\n" +
 	"\bnext_hop\x18\x1e \x01(\rR\anextHop\x12\x16\n" +
-	"\x06origin\x18\x1f \x01(\rR\x06origin\x12\x18\n" +
-	"\aforward\x18  \x01(\bR\aforward\x12\x1f\n" +
+	"\x06origin\x18\x1f \x01(\rR\x06origin\x12\x14\n" +
+	"\x05batch\x18  \x01(\bR\x05batch\x12\x1f\n" +
 	"\vvector_hash\x18( \x01(\x06R\n" +
 	"vectorHash\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x12;\n" +
@@ -1231,12 +1231,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12>\n" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
-	"\x04body\"\xa5\t\n" +
+	"\x04body\"\xa6\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x18\n" +
-	"\aforward\x18\x1e \x01(\bR\aforward\x12\x18\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x19\n" +
+	"\bnext_hop\x18\x1e \x01(\rR\anextHop\x12\x18\n" +
 	"\aaccount\x18( \x01(\x04R\aaccount\x12\x1f\n" +
 	"\vany_replica\x18) \x01(\bR\n" +
 	"anyReplica\x123\n" +

@@ -57,7 +57,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Urgent = m.Urgent
 	r.NextHop = m.NextHop
 	r.Origin = m.Origin
-	r.Forward = m.Forward
+	r.Batch = m.Batch
 	r.VectorHash = m.VectorHash
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
@@ -188,7 +188,7 @@ func (m *Request) CloneVT() *Request {
 	r := new(Request)
 	r.CatalogVersion = m.CatalogVersion
 	r.TimeoutMs = m.TimeoutMs
-	r.Forward = m.Forward
+	r.NextHop = m.NextHop
 	r.Account = m.Account
 	r.AnyReplica = m.AnyReplica
 	if m.Op != nil {
@@ -726,7 +726,7 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.Origin != that.Origin {
 		return false
 	}
-	if this.Forward != that.Forward {
+	if this.Batch != that.Batch {
 		return false
 	}
 	if this.VectorHash != that.VectorHash {
@@ -1067,7 +1067,7 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
-	if this.Forward != that.Forward {
+	if this.NextHop != that.NextHop {
 		return false
 	}
 	if this.Account != that.Account {
@@ -2188,9 +2188,9 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
-	if m.Forward {
+	if m.Batch {
 		i--
-		if m.Forward {
+		if m.Batch {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2542,13 +2542,8 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Forward {
-		i--
-		if m.Forward {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.NextHop != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextHop))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3593,7 +3588,7 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
-	if m.Forward {
+	if m.Batch {
 		n += 3
 	}
 	if m.VectorHash != 0 {
@@ -3765,8 +3760,8 @@ func (m *Request) SizeVT() (n int) {
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.Forward {
-		n += 3
+	if m.NextHop != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextHop))
 	}
 	if m.Account != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Account))
@@ -5002,7 +4997,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5019,7 +5014,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Forward = bool(v != 0)
+			m.Batch = bool(v != 0)
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VectorHash", wireType)
@@ -6057,9 +6052,9 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextHop", wireType)
 			}
-			var v int
+			m.NextHop = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6069,12 +6064,11 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.NextHop |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Forward = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)

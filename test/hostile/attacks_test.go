@@ -19,6 +19,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -287,8 +288,8 @@ func (c *target) revokingClosesConnections() {
 	name, secret := c.key("orders", api.Grant_READ)
 	ctx, node := c.Context(), c.Nodes()[0]
 	overGRPC, frames := c.dialHTTP2(ctx, node)
-	must(c, frames.WriteHeaders(call(1, api.Records_Direct_FullMethodName, secret)))
-	must(c, frames.WriteData(1, false, []byte{0, 0, 0, 0, 2, 1<<3 | 2, 0})) // a ping
+	must(c, frames.WriteHeaders(call(1, grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName, secret)))
+	must(c, frames.WriteData(1, false, []byte{0, 0, 0, 0, 2, 7<<3 | 2, 0})) // It asks for the list of services.
 	for replies := http2.NewFramer(nil, overGRPC); ; {
 		reply, err := replies.ReadFrame()
 		must(c, err)

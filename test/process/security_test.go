@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -149,17 +150,14 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 		t.Errorf("the catalog shows %d keys: %v", len(whole.ApiKeys), err)
 	}
 
-	// On Direct the shard decides, whichever table a request names.
-	keyed := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.keys["orders:admin"])
-	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Direct(keyed)
-	must(t, err)
+	// In the native protocol the shard decides, whichever table a request names.
 	whole, err = connect(t, s.Cluster).Catalog(ctx)
 	must(t, err)
-	accounts := whole.Tables[1].Ranges[0].Shard
-	must(t, stream.Send(&api.DirectRequests{Requests: []*api.NativeRequest{{Shard: accounts, Scan: &api.ScanRequest{Table: "orders"}}}}))
-	in, err := stream.Recv()
-	must(t, err)
-	want(t, "a scan under another table's name", in.Replies[0].Error, client.ErrForbidden)
+	accounts, reply := whole.Tables[1].Ranges[0].Shard, &api.NativeReply{}
+	conn, _ := s.openFramed(t, 0, framed.FromClient, s.anonymous, &api.NativeHello{Cluster: whole.Cluster, ApiKey: s.keys["orders:admin"]}, &api.NativeReply{})
+	must(t, conn.SendHandshake(&api.NativeRequest{Shard: accounts, Scan: &api.ScanRequest{Table: "orders"}}))
+	must(t, conn.ReceiveHandshake(reply))
+	want(t, "a scan under another table's name", reply.Error, client.ErrForbidden)
 }
 
 func (s *secured) strangers(t *testing.T) {
@@ -169,10 +167,10 @@ func (s *secured) strangers(t *testing.T) {
 		want(t, "dialling with key "+key, err, client.ErrUnauthenticated)
 		want(t, "a framed connection with key "+key, s.handshake(t, s.anonymous, key), client.ErrUnauthenticated)
 	}
-	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Direct(ctx)
+	stream, err := grpc_reflection_v1.NewServerReflectionClient(s.grpc(t, s.anonymous)).ServerReflectionInfo(ctx)
 	must(t, err)
 	_, err = stream.Recv()
-	want(t, "Direct without a key", err, client.ErrUnauthenticated)
+	want(t, "a stream without a key", err, client.ErrUnauthenticated)
 	_, err = client.Dial(ctx, client.Config{Addresses: s.Addresses(), APIKey: s.keys["*:admin"]})
 	want(t, "sending a key without TLS", err, client.ErrInvalid)
 

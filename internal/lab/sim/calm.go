@@ -53,8 +53,7 @@ func (l *workload) writeThroughout(length time.Duration) {
 		table := l.view.TableNamed(orders)
 		home := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.write(req, func(reply *api.WriteReply) {
-			// The last try, which is the last call in the history.
-			try := l.history.Ops[len(l.history.Ops)-1]
+			try := c.lastTry
 			leader := [2]uint64{uint64(home), l.truths[home].term}
 			slow := try.Done-try.Sent > time.Second
 			if reply == nil || slow && heldUp[leader] {
@@ -82,7 +81,7 @@ func (l *workload) brokenLink() {
 	c.timeout = leasesOver
 	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
 		var last *history.Op
-		done := func() { last = l.history.Ops[len(l.history.Ops)-1] }
+		done := func() { last = c.lastTry }
 		switch x := oneOf(l.schedule, l.open, l.byEmail); l.rand.IntN(4) {
 		case 0:
 			c.write(l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)}), func(*api.WriteReply) { done() })

@@ -305,11 +305,18 @@ func (v *visitor) refreshWith(percent int) {
 type locator func(*api.Table) (uint32, *api.Error)
 
 // call believes its own copy unless that refuses, which only the catalog's can do for good.
-func (v *visitor) call(req *wire.Request, locate locator, done func(history.Call, *wire.Reply, error)) {
-	call := history.Call{Client: v.client.name, Sent: v.now}
-	finish := func(_ history.Call, reply *wire.Reply, err error) {
-		call.Done = v.now
-		done(call, reply, err)
+func (v *visitor) call(req *wire.Request, locate locator, record recorder, done func(*wire.Reply, error)) {
+	began := v.now
+	sinceBegan := func(call history.Call, req *wire.Request, reply *wire.Reply, err error) *history.Op {
+		call.Sent = began // Its shard was chosen then.
+		return record(call, req, reply, err)
+	}
+	refuse := func(err *api.Error) {
+		sinceBegan(v.client.stamp(), req, nil, err)
+		if req.GetWrite().GetRetry() {
+			err = err.InDoubt()
+		}
+		done(nil, err)
 	}
 	send := func(view *topology.View) *api.Error {
 		table, refusal := view.ServingTable(trials)
@@ -321,11 +328,11 @@ func (v *visitor) call(req *wire.Request, locate locator, done func(history.Call
 			return refusal
 		}
 		members := view.Shard(shard).Members
-		v.client.leaders[shard] = oneOf(v.schedule, members...).Node
+		v.client.first = oneOf(v.schedule, members...).Node
 		if node := v.home.disk.node; slices.ContainsFunc(members, func(m *api.Member) bool { return m.Node == node }) {
-			v.client.leaders[shard] = node
+			v.client.first = node
 		}
-		v.client.call(shard, req, finish)
+		v.client.recordedCall(shard, req, sinceBegan, func(_ history.Call, reply *wire.Reply, err error) { done(reply, err) })
 		return nil
 	}
 	if send(v.seen) == nil {
@@ -334,9 +341,9 @@ func (v *visitor) call(req *wire.Request, locate locator, done func(history.Call
 	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{}}}
 	v.client.call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: read}}, func(_ history.Call, reply *wire.Reply, err error) {
 		if err != nil {
-			finish(call, nil, api.Errorf(api.Error_UNAVAILABLE, "the catalog did not answer"))
+			refuse(api.Errorf(api.Error_UNAVAILABLE, "the catalog did not answer"))
 		} else if refusal := send(new(topology.View).Apply(reply.GetCatalog().Delta)); refusal != nil {
-			finish(call, nil, refusal)
+			refuse(refusal)
 		}
 	})
 }
@@ -345,12 +352,13 @@ func (v *visitor) write(req *api.WriteRequest, tries int, done func()) {
 	locate := func(t *api.Table) (uint32, *api.Error) {
 		return schema.RecordShard(t, must(schema.WriteKey(t, req))), nil
 	}
-	v.call(&wire.Request{Op: &wire.Request_Write{Write: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
-		op, hopeless := v.client.recordTry(call, req, reply.GetWrite(), err)
+	hopeless := false
+	record := v.client.writeRecorder(&hopeless)
+	v.call(&wire.Request{Op: &wire.Request_Write{Write: req}}, locate, record, func(reply *wire.Reply, err error) {
 		if err == nil {
-			v.token = op.Token
+			v.token = reply.GetWrite().Token
 		}
-		if op.Failure != history.Unknown || hopeless || tries == 0 {
+		if asRefusal(err).GetCode() != api.Error_OUTCOME_UNKNOWN || hopeless || tries == 0 {
 			done()
 			return
 		}
@@ -364,10 +372,7 @@ func (v *visitor) get(req *api.GetRequest, done func()) {
 	locate := func(t *api.Table) (uint32, *api.Error) {
 		return schema.RecordShard(t, must(schema.ExactKey(t, req.Key))), nil
 	}
-	v.call(&wire.Request{Op: &wire.Request_Get{Get: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
-		v.client.record(history.Get(call, req, reply.GetGet(), err))
-		done()
-	})
+	v.call(&wire.Request{Op: &wire.Request_Get{Get: req}}, locate, v.client.recordRead, func(*wire.Reply, error) { done() })
 }
 
 func (v *visitor) lookUp(match fields, done func()) {
@@ -382,8 +387,5 @@ func (v *visitor) lookUp(match fields, done func()) {
 		}
 		return schema.BucketShard(x.Ranges, must(schema.NewIndex(t, x.Definition).Value(req.Match)), 0), nil
 	}
-	v.call(&wire.Request{Op: &wire.Request_Query{Query: req}}, locate, func(call history.Call, reply *wire.Reply, err error) {
-		v.client.record(history.Query(call, req, reply.GetQuery(), err))
-		done()
-	})
+	v.call(&wire.Request{Op: &wire.Request_Query{Query: req}}, locate, v.client.recordRead, func(*wire.Reply, error) { done() })
 }

@@ -54,21 +54,21 @@ type Result struct {
 
 // Stats shows that schedules do what they are meant to.
 type Stats struct {
-	Time                                 time.Duration
-	Calls, Answered, CallerChecked       int
-	Faults, OldDisks, LaterActs          int
-	Elections, Snapshots, Moves, Spreads int
-	Builds, FailedBuilds, Rebuilds       int
-	Damaged, DamagedPairs                int
-	Compared, Differences, Fives         int
-	Drops, Upgrades, TooOld              int
-	Random                               RandomStats
+	Time                                      time.Duration
+	Calls, Answered, CallerChecked, Forwarded int
+	Faults, OldDisks, LaterActs               int
+	Elections, Snapshots, Moves, Spreads      int
+	Builds, FailedBuilds, Rebuilds            int
+	Damaged, DamagedPairs                     int
+	Compared, Differences, Fives              int
+	Drops, Upgrades, TooOld                   int
+	Random                                    RandomStats
 }
 
 // Add sums up two runs.
 func (s *Stats) Add(t Stats) {
 	*s = Stats{
-		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.CallerChecked + t.CallerChecked, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
+		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.CallerChecked + t.CallerChecked, s.Forwarded + t.Forwarded, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
@@ -144,7 +144,7 @@ type settings struct {
 	maxBucketRows int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
-	// So many calls in a hundred are forwarded, by way of any node.
+	// So many clients in a hundred cannot reach some node, and have their calls forwarded.
 	forwarded int
 	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
 	succession bool

@@ -62,6 +62,9 @@ func TestSchedules(t *testing.T) {
 	if r := total.Random; failed == 0 && played >= 200 && min(r.Ready, r.Unindexable, r.Duplicates, r.Refused, r.Rows) == 0 {
 		t.Errorf("something never happened to a random table: %+v", r)
 	}
+	if failed == 0 && played >= 50 && total.Forwarded == 0 {
+		t.Error("no client had a try forwarded")
+	}
 	if failed == 0 && played >= 10 && total.CallerChecked == 0 {
 		t.Error("no read was checked by its caller")
 	}

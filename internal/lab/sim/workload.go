@@ -105,7 +105,11 @@ func (l *workload) startClients() {
 	l.stopped = false
 	for i := range between(l.schedule, 3, 8) {
 		l.running++
-		l.loop(l.newClient(fmt.Sprint("c", i)))
+		c := l.newClient(fmt.Sprint("c", i))
+		if l.chance(l.forwarded) {
+			c.unreachable = oneOf(l.schedule, l.view.Nodes()...).Id
+		}
+		l.loop(c)
 	}
 	for _, t := range l.random {
 		t.startClients()

@@ -1,261 +1,219 @@
-// Package router gets a request from one shard to another shard's leader.
+// Package router decides where and when a request is sent, until its shard's leader has answered it.
 //
-// It remembers who led each shard, follows hints, asks the other replicas when
-// a leader is slow, and goes round a broken link, so its callers never deal with
-// failovers. In return their requests must be safe to receive more than once.
+// It owns the leader cache, the search for a new leader, hedging, back-off, forwarding round a broken
+// link, and the rules for a write whose outcome is in doubt. It is a state machine: it has no clock,
+// goroutine or socket, and never sees a request's content. Three drivers run it:
+//
+//	dispatch   on goroutines, for the Go client and the gateway
+//	shardrpc   on a lane, for calls between shards
+//	sim        from a seed, which is how the client's retries are tested
+//
+// A call is one request, and a try is one copy of it on its way to one node. A driver calls Start, reports
+// the end of each try with Answered or Lost, and calls Tick once Next has come. It makes one such call at a time.
+//
+// The router promises that every call ends once, at the first Tick after its deadline at the latest; that the work
+// of finding a leader does not grow with the calls that wait for it; and that a write ends with "nothing
+// was written" only if none of its tries can take effect. Any other request must be safe to receive many times.
+//
+//	call.go     what one call does next
+//	answer.go   what the end of a try means, writes in doubt included
+//	search.go   the leader cache, and the calls that wait for a leader
+//	forward.go  tries that go by way of another node
 package router
 
 import (
-	"cmp"
-	"maps"
+	"container/heap"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/liveness"
-	"github.com/ledgerline/ledgerline/internal/sys/sched"
-	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 )
+
+// Never is later than any time.
+const Never = time.Duration(math.MaxInt64)
+
+// Health is a driver's judgement of a node. It steers calls, and never decides whether an answer is right.
+type Health int
 
 const (
-	// The other replicas are asked once a node of unknown health has been silent for this long.
-	askOthersAfter = 100 * time.Millisecond
-	// At each tick they are asked for so many shards at most, by one call each.
-	// When a whole cluster is slow, asking more would only make it slower.
-	maxDoubts = 16
-	// The same node is asked again after this long, in case a message was lost.
-	resendAfter = 700 * time.Millisecond
-	// A leader whose leadership is not borne out in this time is asked to confirm itself.
-	checkWithin = 25 * time.Millisecond
-	// So many hints are followed at once. More mean that replicas point at each other.
-	eagerHints = 3
+	// Up is a node that is known to answer.
+	Up Health = iota
+	// Unwatched is a node of which nothing is known.
+	Unwatched
+	// Suspect is a node that has fallen silent. It still gets its calls, but other replicas are asked too.
+	Suspect
+	// Down is a node that cannot be reached. It gets only probes.
+	Down
 )
 
-// Node is what a Router needs of its node.
-type Node interface {
+// Cluster is what a driver knows of the cluster. No method may call the router.
+type Cluster interface {
 	View() *topology.View
-	Peer(node uint32) liveness.Peer
-	Send(node uint32, e *wire.Envelope)
+	Health(node uint32) Health
+	// RefreshView says that the view may be behind the catalog. It must not wait.
+	RefreshView()
 }
 
-// Router holds one lane's open calls. Their callers bound how many there are.
+// Policy holds all that differs between drivers.
+type Policy struct {
+	// Lossy says that a try or its answer may be lost without notice, so that tries must be repeated.
+	Lossy bool
+	// Persistent retries the refusals that may pass: unavailable, a shard that is gone, and an
+	// overloaded follower. Without it they are left to the caller.
+	Persistent bool
+	// A call that has waited for SlowAfter makes the router probe the other replicas, once in SlowProbeInterval.
+	SlowAfter, SlowProbeInterval time.Duration
+	// ProbeLive does that even if the leader's node is Up, since it may be cut off from its followers.
+	ProbeLive bool
+	// ProxyAbove is the size of cluster above which routine calls go through batching proxies.
+	ProxyAbove int
+}
+
+// ClientPolicy is for an application's requests, over connections that report what they lose.
+var ClientPolicy = Policy{
+	Persistent: true, ProbeLive: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
+	ProxyAbove: math.MaxInt,
+}
+
+// Router holds a driver's open calls. The driver bounds how many there are.
 type Router struct {
-	lane    *sched.Lane
-	node    Node
-	leaders map[uint32]uint32
-	open    map[uint64]*call
-	order   []*call // open calls and some finished ones, oldest first
-	lastID  uint64
-	doubted []*call           // scratch
-	detours map[uint32]detour // by the node that each leads to
-	couriers
+	policy  Policy
+	cluster Cluster
+	rand    *rand.Rand
+	// now is the time of the event that is being handled.
+	now time.Duration
+
+	open dueCalls
+	// ended holds the calls whose drivers have yet to be told.
+	ended []*Call
+	leaderCache
+	forwarding
 }
 
-type call struct {
-	envelope        *wire.Envelope
-	began, deadline time.Duration
-	done            func(*wire.Reply) // nil once finished
-
-	target uint32 // the supposed leader, or 0 if it has refused
-	sentAt time.Duration
-	asked  uint32 // the node last sent to
-	via    uint32 // the detour by which that also went, or 0
-	hints  int
-	// carried is set while the first try is on its way through a courier.
-	carried bool
-
-	check *check // nil unless this is the first try of a read
+// New makes a router that knows no leader yet.
+func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
+	r := &Router{policy: policy, cluster: cluster, rand: rng}
+	r.routes, r.nextProbe = map[uint32]*route{}, Never
+	r.bypasses, r.linkedUntil = map[uint32]bypass{}, map[uint32]time.Duration{}
+	return r
 }
 
-// New makes a router. It uses couriers in a cluster of over proxyAbove nodes.
-func New(l *sched.Lane, node Node, proxyAbove int) *Router {
-	// Ids start at random, so that no reply meant for an earlier run is taken.
-	return &Router{
-		lane: l, node: node, leaders: map[uint32]uint32{}, open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8,
-		detours: map[uint32]detour{}, couriers: couriers{above: proxyAbove, linkedUntil: map[uint32]time.Duration{}},
-	}
+// Start begins a call. The router keeps it until it calls Done.
+func (r *Router) Start(c *Call, now time.Duration) {
+	r.now = now
+	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + r.policy.SlowAfter, waitingAt: -1, dueAt: Never}
+	c.deadline, c.lastSend = now+c.Timeout, now+c.Timeout-c.Margin
+	c.tries = c.space[:0]
+	heap.Push(&r.open, c)
+	r.sendFirst(c)
+	r.advance(c)
+	r.report()
 }
 
-// Call is shard.Env's Call, made for the shard `from`.
-func (r *Router) Call(from, to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	req.TimeoutMs = uint32(max(timeout.Milliseconds(), 1))
-	req.CatalogVersion = max(req.CatalogVersion, r.node.View().Version)
-	r.lastID++
-	c := &call{
-		envelope: &wire.Envelope{ToShard: to, FromShard: from, Call: r.lastID, Body: &wire.Envelope_Request{Request: req}},
-		began:    r.lane.Now(),
-		deadline: r.lane.Now() + timeout,
-		done:     done,
+// Abort ends a call with an error, unless it has ended. A write that is in doubt ends as such instead.
+func (r *Router) Abort(c *Call, err *api.Error) {
+	if !c.ended {
+		r.end(c, err)
 	}
-	r.open[r.lastID] = c
-	r.order = append(r.order, c)
-
-	leader, known := r.leaders[to]
-	if !known {
-		leader = r.node.View().Shard(to).GetPreferredLeader()
-	}
-	if leader == 0 || r.unreachable(leader) {
-		leader = r.nextMember(to, leader)
-	}
-	if req.OnlyReads() {
-		r.askFollowers(c, leader)
-	}
-	c.target, c.sentAt = leader, r.lane.Now()
-	if req.Priority() != wire.Routine || !r.carry(c) {
-		r.send(c, leader)
-	}
+	r.report()
 }
 
-// Receive takes an envelope that answers a call.
-func (r *Router) Receive(from uint32, e *wire.Envelope) {
-	from = cmp.Or(e.Origin, from)
-	r.noteWay(from, e)
-	switch c := r.open[e.Call]; {
-	case c == nil:
-	case e.Leadership != nil:
-		r.unconfirmed(c, from, e.Leadership, e.GetReply())
-	case e.GetReply() != nil:
-		r.replied(c, from, e.GetReply())
-	default:
-		r.followerAnswered(c, e.GetReadIndex())
-	}
-}
-
-func (r *Router) replied(c *call, from uint32, reply *wire.Reply) {
-	shard := c.envelope.ToShard
-	code := reply.Error.GetCode()
-	if code != api.Error_NOT_LEADER && code != api.Error_OUTCOME_UNKNOWN {
-		if code == api.Error_SHARD_GONE {
-			delete(r.leaders, shard)
-		} else if !reply.Follower {
-			c.target = from
-			r.learn(shard, from)
+// HealthChanged must be called when a node becomes Suspect or Down. A Lossy driver also calls it when a node is Up again.
+func (r *Router) HealthChanged(node uint32, now time.Duration) {
+	r.now = now
+	for _, c := range r.Calls() {
+		sentThere := slices.ContainsFunc(c.tries, func(t Try) bool { return t.Hop() == node })
+		if c.ended || !sentThere && c.route.leader != node {
+			continue
 		}
-		r.finish(c, reply)
-		return
-	}
-	if from == c.target {
-		c.target = 0
-	}
-	hint := reply.Error.Leader
-	if hint == 0 || !r.considerDetour(c, from, hint) && (hint == c.target || r.unreachable(hint)) {
-		return // Tick tries again.
-	}
-	if c.hints++; c.hints <= eagerHints {
-		r.aim(c, hint)
-	}
-	r.learn(shard, hint)
-}
-
-// learn notes a shard's leader, and brings it the calls that have waited long elsewhere.
-func (r *Router) learn(shard, leader uint32) {
-	if r.leaders[shard] == leader {
-		return
-	}
-	r.leaders[shard] = leader
-	for _, c := range r.order {
-		if c.done != nil && c.envelope.ToShard == shard && c.target != leader && r.lane.Now()-c.sentAt >= askOthersAfter {
-			r.aim(c, leader)
+		if r.policy.Lossy {
+			r.withdraw(c, func(t Try) bool { return t.Hop() == node })
 		}
+		r.advance(c)
 	}
+	r.report()
 }
 
-// Down moves the calls that wait for a node to other replicas. Those hold them
-// until the election is over.
-func (r *Router) Down(node uint32) {
-	for _, c := range r.order {
-		if c.done != nil && c.target == node {
-			r.aim(c, r.nextMember(c.envelope.ToShard, node))
+// Next returns when Tick is next needed, or Never. A driver that ticks later only delays retries and timeouts.
+func (r *Router) Next() time.Duration {
+	if len(r.open) == 0 {
+		return Never
+	}
+	return min(r.open[0].dueAt, r.nextProbe)
+}
+
+// Tick does what is due.
+func (r *Router) Tick(now time.Duration) {
+	r.now = now
+	for len(r.open) > 0 && r.open[0].dueAt <= now {
+		r.advance(r.open[0])
+	}
+	r.probeAll()
+	r.pruneRoutes()
+	r.report()
+}
+
+// Calls returns a copy of the list of open calls.
+func (r *Router) Calls() []*Call { return slices.Clone(r.open) }
+
+// end takes a call out of the router. Every call ends here, so this is where a write is kept from being denied wrongly.
+func (r *Router) end(c *Call, err *api.Error) {
+	invariant.Check(!c.ended, "a call ends once")
+	if err != nil && c.InDoubt() && !err.Logged && err.Code != api.Error_OUTCOME_UNKNOWN {
+		err = err.InDoubt()
+	}
+	c.ended, c.result = true, err
+	r.withdraw(c, func(Try) bool { return true })
+	c.setParked(false)
+	r.setWaiting(c, false)
+	heap.Remove(&r.open, c.heapAt)
+	r.ended = append(r.ended, c)
+}
+
+// report tells the driver of the calls that have ended. It comes last in every event, so that Done may start other calls.
+func (r *Router) report() {
+	for len(r.ended) > 0 {
+		c := r.ended[0]
+		if len(r.ended) == 1 {
+			r.ended[0], r.ended = nil, r.ended[:0]
+		} else {
+			r.ended[0], r.ended = nil, r.ended[1:]
 		}
+		c.Request.Done(c.result)
 	}
 }
 
-// Tick retries and expires calls.
-func (r *Router) Tick() {
-	now := r.lane.Now()
-	for _, c := range r.order { // Calls that this loop opens are not part of it.
-		if c.done != nil {
-			r.chase(c, now)
-		}
-	}
-	r.order = slices.DeleteFunc(r.order, func(c *call) bool { return c.done == nil })
-	r.askOthers()
-	maps.DeleteFunc(r.detours, func(_ uint32, d detour) bool { return now >= d.until })
+// backoff returns a pause of 5 to 25 ms, doubled some times.
+func (r *Router) backoff(doublings int) time.Duration {
+	const least, spread = 5 * time.Millisecond, 20 * time.Millisecond
+	return (least + time.Duration(r.rand.Int64N(int64(spread)))) << doublings
 }
 
-// askOthers draws its calls at random, so that a shard that stays silent holds up no other.
-func (r *Router) askOthers() {
-	calls := r.doubted
-	r.lane.Rand().Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
-	asked := make([]uint32, 0, maxDoubts)
-	for _, c := range calls {
-		if shard := c.envelope.ToShard; len(asked) < maxDoubts && !slices.Contains(asked, shard) {
-			asked = append(asked, shard)
-			other := r.nextMember(shard, c.asked)
-			if other == c.target {
-				other = r.nextMember(shard, other)
-			}
-			c.stopChecking()
-			r.send(c, other)
-		}
-	}
-	clear(calls)
-	r.doubted = calls[:0]
+// dueCalls is a heap of the open calls, by when each next needs attention. One that only waits is not looked at.
+type dueCalls []*Call
+
+func (h dueCalls) Len() int           { return len(h) }
+func (h dueCalls) Less(i, j int) bool { return h[i].dueAt < h[j].dueAt }
+
+func (h dueCalls) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapAt, h[j].heapAt = i, j
 }
 
-func (r *Router) chase(c *call, now time.Duration) {
-	shard, peer, waited := c.envelope.ToShard, r.node.Peer(c.target), now-c.sentAt
-	c.hints = 0
-	switch {
-	case now >= c.deadline:
-		r.finish(c, &wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "shard %d did not answer in time; try again", shard)})
-	case c.target == 0:
-		r.aim(c, r.nextMember(shard, c.asked))
-	case c.carried:
-		if waited >= carriedWithin {
-			r.aim(c, c.target)
-		}
-	case waited >= resendAfter, c.check != nil && c.check.leadership != nil && waited >= checkWithin:
-		r.aim(c, c.target)
-	case waited >= askOthersAfter && (!peer.Watched || peer.Down):
-		r.doubted = append(r.doubted, c)
-	}
+func (h *dueCalls) Push(x any) {
+	c := x.(*Call)
+	c.heapAt = len(*h)
+	*h = append(*h, c)
 }
 
-func (r *Router) aim(c *call, node uint32) {
-	c.stopChecking()
-	c.target, c.sentAt = node, r.lane.Now()
-	r.send(c, node)
-}
-
-func (r *Router) send(c *call, node uint32) {
-	if node != 0 {
-		c.asked, c.carried = node, false
-		r.noteLink(node)
-		r.node.Send(node, c.envelope)
-		r.sendRound(c, node)
-	}
-}
-
-func (r *Router) finish(c *call, reply *wire.Reply) {
-	done := c.done
-	delete(r.open, c.envelope.Call)
-	c.done, c.envelope = nil, nil
-	done(reply)
-}
-
-// nextMember returns the node of the replica after the given one, a live one if it can.
-func (r *Router) nextMember(shard, after uint32) uint32 {
-	members := r.node.View().Shard(shard).GetMembers()
-	if len(members) == 0 {
-		return 0
-	}
-	at := slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == after })
-	for i := range members {
-		if node := members[(at+1+i)%len(members)].Node; !r.node.Peer(node).Down {
-			return node
-		}
-	}
-	return members[(at+1)%len(members)].Node
+func (h *dueCalls) Pop() any {
+	last := len(*h) - 1
+	c := (*h)[last]
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return c
 }

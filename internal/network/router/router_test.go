@@ -1,132 +1,226 @@
 package router
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/liveness"
-	"github.com/ledgerline/ledgerline/internal/sys/sched"
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 const shard = 7
 
-// caller is a node that calls a shard on nodes 1 to 3, of which 1 should lead.
-type caller struct {
+// driver calls a shard on nodes 1 to 3, of which 1 should lead, by the client's policy.
+type driver struct {
 	*Router
-	t       *testing.T
-	now     time.Duration
-	view    *topology.View
-	peers   map[uint32]liveness.Peer
-	asked   []uint32
-	id      uint64 // of the last call
-	last    *wire.Envelope
-	replies []*wire.Reply
+	t      *testing.T
+	now    time.Duration
+	view   *topology.View
+	health map[uint32]Health
+	// sent holds the tries that the test has not yet taken, and wakings counts the ticks.
+	sent    []sent
+	wakings int
 }
 
-func newCaller(t *testing.T) *caller {
+type sent struct {
+	*request
+	Try
+}
+
+type request struct {
+	Call
+	driver *driver
+	done   bool
+	err    *api.Error
+}
+
+func newDriver(t *testing.T) *driver {
 	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
-	c := &caller{t: t, peers: map[uint32]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
-	c.Router = New(sched.NewLoop(c).NewLane(1, nil, nil), c, 3)
-	c.call()
-	c.hasAsked(1)
-	return c
+	d := &driver{t: t, health: map[uint32]Health{}, view: new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
+	d.Router = New(ClientPolicy, d, rand.New(rand.NewPCG(1, 2)))
+	return d
 }
 
-func (c *caller) Now() time.Duration             { return c.now }
-func (c *caller) Wall() time.Time                { return time.Time{} }
-func (c *caller) View() *topology.View           { return c.view }
-func (c *caller) Peer(node uint32) liveness.Peer { return c.peers[node] }
+func (d *driver) View() *topology.View      { return d.view }
+func (d *driver) Health(node uint32) Health { return d.health[node] }
+func (d *driver) RefreshView()              {}
 
-func (c *caller) Send(node uint32, e *wire.Envelope) {
-	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
+func (r *request) Withdraw(Try)        {}
+func (r *request) Done(err *api.Error) { r.done, r.err = true, err }
+
+func (r *request) Send(t Try) (uint64, *api.Error) {
+	r.driver.sent = append(r.driver.sent, sent{r, t})
+	return 0, nil
 }
 
-func (c *caller) call() {
-	c.Call(0, shard, &wire.Request{}, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
+func (d *driver) start(c Call) *request {
+	r := &request{Call: c, driver: d}
+	r.Request, r.Shard, r.Timeout = r, shard, 5*time.Second
+	d.Start(&r.Call, d.now)
+	return r
 }
 
-func (c *caller) tickAt(now time.Duration) {
-	c.now = now
-	c.Tick()
+func (d *driver) take() (all []sent) {
+	all, d.sent = d.sent, nil
+	return all
 }
 
-func (c *caller) repliedBy(node uint32, reply *wire.Reply) {
-	c.Receive(node, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Reply{Reply: reply}})
-}
-
-func (c *caller) refusedBy(node, hint uint32) {
-	c.repliedBy(node, &wire.Reply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}})
-}
-
-func (c *caller) hasAsked(want ...uint32) {
-	c.t.Helper()
-	if !slices.Equal(c.asked, want) {
-		c.t.Fatalf("asked %v, want %v", c.asked, want)
+// expect takes the tries that have been sent, which must have gone to these nodes.
+func (d *driver) expect(hops ...uint32) []sent {
+	d.t.Helper()
+	all := d.take()
+	if !slices.EqualFunc(all, hops, func(s sent, hop uint32) bool { return s.Hop() == hop }) {
+		d.t.Fatalf("sent %v, want tries at %v", all, hops)
 	}
-	c.asked = nil
+	return all
 }
 
-func TestAHintIsFollowedAndTheLeaderRemembered(t *testing.T) {
-	c := newCaller(t)
-	c.refusedBy(1, 3)
-	c.hasAsked(3)
-	c.repliedBy(3, &wire.Reply{})
-	c.call()
-	c.hasAsked(3)
+func (d *driver) answer(s sent, err *api.Error) {
+	d.Answered(&s.Call, Answer{Node: s.Node, Via: s.Via, Err: err}, d.now)
 }
 
-func TestAFollowerThatAnswersIsNotTakenForTheLeader(t *testing.T) {
-	c := newCaller(t)
-	c.repliedBy(2, &wire.Reply{Follower: true})
-	c.call()
-	c.hasAsked(1)
+// tick goes to the next time that the router asks for.
+func (d *driver) tick() {
+	d.now = max(d.now, d.Next())
+	d.wakings++
+	d.Tick(d.now)
 }
 
-func TestReplicasThatPointAtEachOtherAreNotChasedWithoutPause(t *testing.T) {
-	c := newCaller(t)
-	for node := uint32(1); len(c.asked) < 100; node = 3 - node {
-		before := len(c.asked)
-		if c.refusedBy(node, 3-node); len(c.asked) == before {
-			break
+func notLeader(hint uint32) *api.Error { return &api.Error{Code: api.Error_NOT_LEADER, Leader: hint} }
+
+func TestTheWorkOfAnOutageDoesNotGrowWithTheCallsThatWait(t *testing.T) {
+	for _, calls := range []int{1, 10_000} {
+		d, tries := newDriver(t), 0
+		var all []*request
+		for range calls {
+			all = append(all, d.start(Call{}))
+		}
+		for ; d.now < 4*time.Second; d.tick() {
+			for _, s := range d.take() {
+				tries++
+				d.answer(s, notLeader(0))
+			}
+		}
+		// A probe asks three replicas, every 5 ms at most.
+		if probes := int(d.now / (5 * time.Millisecond)); tries > calls+3*probes || d.wakings > probes {
+			t.Errorf("%d calls made %d tries, in %d ticks", calls, tries, d.wakings)
+		}
+		for d.Next() != Never {
+			if len(d.sent) == 0 {
+				d.tick()
+			}
+			for _, s := range d.take() {
+				switch {
+				case s.done:
+				case s.Node == 3:
+					d.answer(s, nil)
+				default:
+					d.answer(s, notLeader(3))
+				}
+			}
+		}
+		if slices.ContainsFunc(all, func(r *request) bool { return !r.done || r.err != nil }) {
+			t.Errorf("of %d calls, some did not reach the new leader", calls)
 		}
 	}
-	c.hasAsked(2, 1, 2)
-	c.tickAt(time.Millisecond)
-	c.hasAsked(3)
 }
 
-func TestCallsLeaveADeadNodeAtOnce(t *testing.T) {
-	c := newCaller(t)
-	c.peers[1] = liveness.Peer{Watched: true, Down: true}
-	c.Down(1)
-	c.hasAsked(2)
-	c.refusedBy(2, 1)
-	c.hasAsked()
-	c.call()
-	c.hasAsked(2)
+func TestReplicasThatNameEachOtherDoNotSendAllCallsToAndFro(t *testing.T) {
+	const calls = 1000
+	d, tries := newDriver(t), 0
+	for range calls {
+		d.start(Call{})
+	}
+	for ; d.now < time.Second; d.tick() {
+		for len(d.sent) > 0 {
+			for _, s := range d.take() {
+				tries++
+				d.answer(s, notLeader(s.Node%2+1))
+			}
+		}
+	}
+	if most := calls*(freeRedirects+2) + 3*d.wakings; tries > most {
+		t.Errorf("%d tries, and %d is the most", tries, most)
+	}
 }
 
-func TestOthersAreAskedOnlyIfTheSilentNodesHealthIsUnknown(t *testing.T) {
-	c := newCaller(t)
-	c.tickAt(askOthersAfter)
-	c.hasAsked(2)
-	c.peers[1] = liveness.Peer{Watched: true}
-	c.tickAt(2 * askOthersAfter)
-	c.hasAsked()
-	c.tickAt(resendAfter)
-	c.hasAsked(1)
+func TestASlowFollowerDoesNotLeadBackToTheLostNode(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	d.start(Call{})
+	tries := d.expect(1, 2, 3)
+	d.answer(tries[2], notLeader(2))
+	d.start(Call{})
+	d.answer(d.expect(2)[0], notLeader(3))
+	d.take()
+	d.Answered(&tries[0].Call, Answer{Node: 2, Err: notLeader(1)}, d.now)
+	d.take()
+	d.start(Call{})
+	d.expect(3)
 }
 
-func TestACallEndsOnceAndLeavesNothing(t *testing.T) {
-	c := newCaller(t)
-	c.tickAt(time.Second)
-	c.repliedBy(1, &wire.Reply{})
-	c.tickAt(2 * time.Second)
-	if len(c.replies) != 1 || c.replies[0].Error.GetCode() != api.Error_UNAVAILABLE || len(c.open)+len(c.order) > 0 {
-		t.Errorf("replies %v, with %d calls left", c.replies, len(c.open)+len(c.order))
+func TestAFollowersAnswerDoesNotMakeItTheLeader(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	r := d.start(Call{Hedge: true})
+	d.expect(1, 2)
+	d.Answered(&r.Call, Answer{Node: 2, Follower: true}, d.now)
+	d.health[1] = Up
+	d.start(Call{})
+	d.expect(1)
+	if !r.done || r.err != nil {
+		t.Errorf("the hedged call got %v", r.err)
+	}
+}
+
+func TestAFirstTrysResultDoesNotEndAWriteWhoseRetryIsStillOut(t *testing.T) {
+	for _, result := range []*api.Error{nil, {Code: api.Error_DUPLICATE, Logged: true}} {
+		for id, ends := range map[string]bool{"the caller's own": false, string(schema.TimestampedID(1, 2)): true} {
+			d := newDriver(t)
+			r := d.start(Call{Write: true, RequestID: []byte(id)})
+			d.tick()
+			tries := d.expect(1, 2, 3)
+			d.answer(tries[0], result)
+			if r.done != ends || tries[0].Try.Retry || !tries[1].Try.Retry {
+				t.Fatalf("under id %q, the first try's result %v: ended %t", id, result, r.done)
+			}
+			if !ends {
+				d.answer(d.expect(1)[0], result)
+			}
+			if !r.done || r.err != result {
+				t.Errorf("under id %q, the retry's result %v gave %v", id, result, r.err)
+			}
+		}
+	}
+}
+
+func TestAForwardedWriteIsARetryAndStaysInDoubt(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	d.start(Call{})
+	for ; d.via(1) == 0; d.tick() {
+		for _, s := range d.take() {
+			if s.Node == 2 {
+				d.answer(s, notLeader(1))
+			}
+		}
+	}
+	if d.now < bypassAfter {
+		t.Errorf("the leader was bypassed after %v", d.now)
+	}
+	d.take()
+	r := d.start(Call{Write: true})
+	tries := d.expect(2, 1)
+	d.answer(tries[0], notLeader(0))
+	d.answer(tries[1], notLeader(0))
+	for _, s := range d.take() {
+		d.answer(s, notLeader(0))
+	}
+	d.Abort(&r.Call, r.TimedOut())
+	if tries[0].Node != 1 || !tries[0].Try.Retry || r.err.GetCode() != api.Error_OUTCOME_UNKNOWN {
+		t.Errorf("sent %+v, and ended with %v", tries[0].Try, r.err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
-	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -19,15 +19,15 @@ import (
 const nodeLog = 0
 
 // control is the node's own lane. It runs the agent and the liveness monitor,
-// tells the workers what those learn, serves as a batching proxy, and keeps the log within its size.
+// tells the workers what those learn, forwards for other nodes, and keeps the log within its size.
 type control struct {
 	*endpoint
-	agent   shard.Agent
-	monitor *liveness.Monitor
-	proxy   router.Proxy
-	logs    *raftlog.Writer
-	log     *raftlog.Log
-	meta    *wire.NodeMeta
+	agent     shard.Agent
+	monitor   *liveness.Monitor
+	forwarder shardrpc.Forwarder
+	logs      *raftlog.Writer
+	log       *raftlog.Log
+	meta      *wire.NodeMeta
 	// firstRun says that the store is known never to have had a log before.
 	firstRun   bool
 	work       uint64 // commands and confirmations, up to the last tick
@@ -96,8 +96,8 @@ func (c *control) start() {
 	}
 	c.lane.Every(shard.TickInterval, func() {
 		c.tickMonitor()
-		c.router.Tick()
-		c.proxy.PassOn(c)
+		c.caller.Tick()
+		c.forwarder.Flush(c)
 		c.agent.Tick()
 		c.compact()
 	})
@@ -134,7 +134,7 @@ func (c *control) Offload(work, done func())       { c.lane.Offload(work, done) 
 func (c *control) Reports() ([]*wire.Report, int)  { return c.host.Reports() }
 
 func (c *control) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	c.router.Call(0, to, req, timeout, done)
+	c.caller.Call(0, to, req, timeout, done)
 }
 
 func (c *control) Tell(to shard.Address, req *wire.Request) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
-	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -22,7 +22,7 @@ const keepBatchBytes = 64 << 10
 type endpoint struct {
 	host   *Host
 	lane   *sched.Lane
-	router *router.Router
+	caller *shardrpc.Caller
 	view   *topology.View
 	peers  map[uint32]liveness.Peer
 
@@ -44,7 +44,7 @@ type batch struct {
 func newEndpoint(h *Host, owner sched.Owner) *endpoint {
 	p := &endpoint{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, batches: map[uint32]*batch{}}
 	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
-	p.router = router.New(p.lane, p, cmp.Or(h.cfg.ProxyAbove, router.DefaultProxyAbove))
+	p.caller = shardrpc.New(p.lane, p, cmp.Or(h.cfg.ProxyAbove, shardrpc.DefaultProxyAbove))
 	h.endpoints = append(h.endpoints, p)
 	return p
 }
@@ -59,15 +59,15 @@ func (p *endpoint) Peer(node uint32) liveness.Peer {
 }
 
 func (p *endpoint) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
-	wentDown = peer.Down && !p.peers[node].Down
+	changed := peer.Down != p.peers[node].Down
 	p.peers[node] = peer
 	if !peer.Watched {
 		delete(p.peers, node)
 	}
-	if wentDown {
-		p.router.Down(node)
+	if changed {
+		p.caller.HealthChanged(node)
 	}
-	return wentDown
+	return changed && peer.Down
 }
 
 // Send encodes an envelope at once, unless it is for this node.
@@ -130,11 +130,11 @@ func (p *endpoint) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bo
 func (p *endpoint) receive(from uint32, e *wire.Envelope) {
 	switch {
 	case e.NextHop != 0:
-		p.host.control.proxy.Take(p, from, e)
+		p.host.control.forwarder.Take(p, from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
 	case e.Call != 0:
-		p.router.Receive(from, e)
+		p.caller.Receive(from, e)
 	default:
 		p.other(from, e)
 	}
@@ -151,7 +151,7 @@ func (p *endpoint) take(from uint32, e *wire.Envelope) {
 		if reply.Error == nil {
 			answer.Leadership = req.Leadership
 		}
-		p.Send(router.WayBack(from, e, answer), answer)
+		p.Send(shardrpc.WayBack(from, e, answer), answer)
 	})
 	req.CallerChecks, req.Memory = e.CallerChecks, p.host.cfg.Memory
 	p.serve(e.ToShard, req)

@@ -41,8 +41,8 @@ func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respo
 	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
 	serve := func() {
 		w.lane.Foreground(req.Account)
-		if req.Forward {
-			w.askFor(id, r)
+		if req.NextHop != 0 {
+			w.caller.Forward(id, req, r.Deadline-w.lane.Now(), r.Reply)
 		} else {
 			w.replicas.Serve(id, r)
 		}
@@ -67,26 +67,6 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 		return nil
 	}
 	return shard.Overloaded(chance, "node %d is overloaded", cfg.Node)
-}
-
-// askFor asks a shard's leader in the place of a client that cannot reach it. The
-// request may arrive there many times, so only a logged result settles a write.
-func (w *worker) askFor(id uint32, r *shard.Request) {
-	req := &wire.Request{CatalogVersion: r.CatalogVersion, Account: r.Account, Op: r.Op}
-	write := req.GetWrite()
-	if write != nil {
-		if len(write.RequestId) == 0 {
-			r.Fail(api.Errorf(api.Error_INVALID, "a write needs a request id to be forwarded"))
-			return
-		}
-		write.Retry = true
-	}
-	w.router.Call(id, id, req, r.Deadline-w.lane.Now(), func(reply *wire.Reply) {
-		if err := reply.Error; write != nil && err != nil && !err.Logged {
-			reply = &wire.Reply{Error: err.InDoubt()}
-		}
-		r.Reply(reply)
-	})
 }
 
 // Receive takes a frame from a peer, and keeps it.

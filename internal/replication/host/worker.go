@@ -39,7 +39,7 @@ func newWorker(h *Host) *worker {
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.control.firstRun, Incarnation: h.control.meta.Incarnation,
 		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
-		Lane: w.lane, Router: w.router,
+		Lane: w.lane, Caller: w.caller,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,
@@ -49,7 +49,7 @@ func newWorker(h *Host) *worker {
 	w.lane.Every(shard.TickInterval, func() {
 		w.admission.Tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
 		w.lane.HoldBackground(w.admission.Refusing())
-		w.router.Tick()
+		w.caller.Tick()
 		w.replicas.Tick()
 	})
 	w.lane.Every(reportInterval, func() {

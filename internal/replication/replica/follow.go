@@ -43,7 +43,7 @@ func (r *replica) askIndex() {
 	}
 	asked := r.unasked
 	r.asking, r.unasked = true, nil
-	r.set.Router.Call(r.shard, r.shard, &wire.Request{Op: &wire.Request_AskIndex{AskIndex: true}}, askIndexTimeout, func(reply *wire.Reply) {
+	r.set.Caller.Call(r.shard, r.shard, &wire.Request{Op: &wire.Request_AskIndex{AskIndex: true}}, askIndexTimeout, func(reply *wire.Reply) {
 		if r.closed {
 			return
 		}

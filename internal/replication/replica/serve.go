@@ -251,7 +251,7 @@ func (e env) Call(to uint32, req *wire.Request, timeout time.Duration, done func
 	if req.GetFetch() != nil {
 		e.r.set.Counters.Fetches.Add(1)
 	}
-	e.r.set.Router.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
+	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
 			done(reply)
 		}

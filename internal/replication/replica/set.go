@@ -34,7 +34,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
@@ -49,7 +49,7 @@ import (
 // Site is what the replicas of one lane share.
 type Site struct {
 	// Node sends an envelope to another node by encoding it at once.
-	router.Node
+	shardrpc.Node
 	Self uint32
 	Run  uint64
 	// FirstRun says that no earlier run of this store can have held a replica.
@@ -59,7 +59,7 @@ type Site struct {
 	// Address is where the node listens.
 	Address  string
 	Lane     *sched.Lane
-	Router   *router.Router
+	Caller   *shardrpc.Caller
 	Logs     *raftlog.Writer
 	Engine   kv.Engine
 	Open     shard.Opener

@@ -1,8 +1,10 @@
-package router
+package shardrpc
 
 import (
 	"slices"
+	"time"
 
+	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -15,8 +17,13 @@ import (
 // began, has known no later term. That is ReadIndex's own condition: no other
 // leader can have committed anything by then.
 
+// A leader whose leadership is not borne out in this time is asked again, to make the round itself.
+const checkWithin = 25 * time.Millisecond
+
 // check is a call's progress with that.
 type check struct {
+	leader     uint32
+	dueAt      time.Duration
 	answers    []*wire.ReadIndex
 	leadership *wire.Leadership
 	reply      *wire.Reply
@@ -24,8 +31,8 @@ type check struct {
 
 // askFollowers asks a shard's followers for their terms, if they are neighbours. In a
 // large cluster they seldom are, and a link to each would cost more than it saves.
-func (r *Router) askFollowers(c *call, leader uint32) {
-	shard := c.envelope.ToShard
+func (c *call) askFollowers(leader uint32) {
+	r, shard := c.caller, c.envelope.ToShard
 	members, alive := r.node.View().Shard(shard).GetMembers(), 0
 	for _, m := range members {
 		if peer := r.node.Peer(m.Node); peer.Watched && !peer.Down && !m.Leaving {
@@ -35,7 +42,7 @@ func (r *Router) askFollowers(c *call, leader uint32) {
 	if alive < len(members) {
 		return
 	}
-	c.check, c.envelope.CallerChecks = &check{}, true
+	c.check, c.envelope.CallerChecks = &check{leader: leader, dueAt: r.lane.Now() + checkWithin}, true
 	for _, m := range members {
 		if m.Node != leader {
 			ask := &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{To: m.Replica}}
@@ -45,22 +52,22 @@ func (r *Router) askFollowers(c *call, leader uint32) {
 }
 
 // followerAnswered takes a follower's answer.
-func (r *Router) followerAnswered(c *call, answer *wire.ReadIndex) {
+func (c *call) followerAnswered(answer *wire.ReadIndex) {
 	if c.check != nil {
 		c.check.answers = append(c.check.answers, answer)
-		r.weigh(c)
+		c.weigh()
 	}
 }
 
-// unconfirmed takes a leader's unconfirmed reply.
-func (r *Router) unconfirmed(c *call, from uint32, leadership *wire.Leadership, reply *wire.Reply) {
-	if c.check != nil && from == c.target {
+// leaderAnswered takes a leader's unconfirmed reply.
+func (c *call) leaderAnswered(from uint32, leadership *wire.Leadership, reply *wire.Reply) {
+	if c.check != nil && from == c.check.leader {
 		c.check.leadership, c.check.reply = leadership, reply
-		r.weigh(c)
+		c.weigh()
 	}
 }
 
-func (r *Router) weigh(c *call) {
+func (c *call) weigh() {
 	a := c.check
 	if a.leadership == nil {
 		return
@@ -75,7 +82,9 @@ func (r *Router) weigh(c *call) {
 		}
 	}
 	if agreeing > (len(a.leadership.Followers)+1)/2 {
-		r.finish(c, a.reply)
+		c.answered(router.Answer{Node: a.leader}, a.reply)
+	} else {
+		c.caller.router.ResendBy(&c.Call, a.leader, a.dueAt)
 	}
 }
 

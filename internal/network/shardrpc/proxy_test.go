@@ -1,4 +1,4 @@
-package router
+package shardrpc
 
 import (
 	"testing"
@@ -8,8 +8,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// courierOfLeader is the second idlest of newLargeCaller's nodes, and so serves squad 1.
-const courierOfLeader = 5
+// proxyOfLeader is the second idlest of newLargeCaller's nodes, and so serves proxy group 1.
+const proxyOfLeader = 5
 
 // newLargeCaller has refreshed its shard once, directly.
 func newLargeCaller(t *testing.T) *caller {
@@ -29,43 +29,43 @@ func (c *caller) refresh() {
 	c.Call(9, shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: &wire.Fetch{Routine: true}}}, 2*resendAfter, func(*wire.Reply) {})
 }
 
-func TestARoutineFetchAndItsReplyGoThroughTheCourier(t *testing.T) {
+func TestARoutineFetchAndItsReplyGoThroughTheProxy(t *testing.T) {
 	const self = 6
 	c := newLargeCaller(t)
 	c.refresh()
-	c.hasAsked(courierOfLeader)
+	c.hasAsked(proxyOfLeader)
 
-	var courier Proxy
-	courier.Take(c, self, c.last)
-	courier.PassOn(c)
+	var proxy Forwarder
+	proxy.Take(c, self, c.last)
+	proxy.Flush(c)
 	c.hasAsked(1)
 
 	request := c.last
 	answer := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}}
-	if to := WayBack(courierOfLeader, request, answer); to != courierOfLeader || answer.NextHop != self {
+	if to := WayBack(proxyOfLeader, request, answer); to != proxyOfLeader || answer.NextHop != self {
 		t.Errorf("the reply goes to %d, for %d", to, answer.NextHop)
 	}
 	refusal := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{Error: &api.Error{}}}}
-	if to := WayBack(courierOfLeader, request, refusal); to != self || refusal.NextHop != 0 {
+	if to := WayBack(proxyOfLeader, request, refusal); to != self || refusal.NextHop != 0 {
 		t.Errorf("the refusal goes to %d, for %d", to, refusal.NextHop)
 	}
 }
 
-func TestWhatACourierLosesIsSentDirectly(t *testing.T) {
+func TestWhatAProxyLosesIsSentDirectly(t *testing.T) {
 	c := newLargeCaller(t)
 	c.refresh()
-	c.tickAt(askOthersAfter)
-	c.hasAsked(courierOfLeader)
-	c.tickAt(carriedWithin)
+	c.tickAt(slowAfter)
+	c.hasAsked(proxyOfLeader)
+	c.tickAt(batchedWithin)
 	c.hasAsked(1)
 }
 
-func TestNoCourierIsUsedThatIsDownOrForALinkThatWouldClose(t *testing.T) {
+func TestNoProxyIsUsedThatIsDownOrForALinkThatWouldClose(t *testing.T) {
 	c := newLargeCaller(t)
 	c.now = 2 * linkInterval
 	c.refresh()
 	c.hasAsked(1)
-	c.peers[courierOfLeader] = liveness.Peer{Watched: true, Down: true}
+	c.peers[proxyOfLeader] = liveness.Peer{Watched: true, Down: true}
 	c.refresh()
 	c.hasAsked(1)
 }

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -69,21 +69,23 @@ func admitted(t *testing.T, address string) fakeClient {
 }
 
 func (g fakeClient) reply() *api.NativeReply {
-	message, err := g.Receive(maxRequestBytes)
+	message, err := g.Receive(limits.MaxMessageBytes)
 	must(g.T, err)
 	reply := &api.NativeReply{}
 	must(g.T, reply.UnmarshalVTUnsafe(message))
 	return reply
 }
 
-// ask sends some gets and then a ping, and returns the replies that precede the ping's.
-func (g fakeClient) ask(gets int) (replies []*api.NativeReply) {
+func (g fakeClient) ask(gets int) []*api.NativeReply { return g.askWith(gets) }
+
+// askWith sends some gets, the other requests and then a ping, and returns the replies that precede the ping's.
+func (g fakeClient) askWith(gets int, others ...*api.NativeRequest) (replies []*api.NativeReply) {
+	var all []*api.NativeRequest
+	for id := range gets {
+		all = append(all, &api.NativeRequest{Id: uint64(id + 1), Shard: 2, Get: &api.GetRequest{}})
+	}
 	out := outbox.New()
-	for id := range gets + 1 {
-		req := &api.NativeRequest{}
-		if id < gets {
-			req = &api.NativeRequest{Id: uint64(id + 1), Shard: 2, Get: &api.GetRequest{}}
-		}
+	for _, req := range append(append(all, others...), &api.NativeRequest{}) {
 		framed.Put(out, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
 	}
 	must(g.T, g.Drain(out))
@@ -138,7 +140,7 @@ func TestAClientThatReadsPagesSlowlyIsRefusedSomeAndStaysConnected(t *testing.T)
 func TestBadBytesEndOnlyTheirFramedConnection(t *testing.T) {
 	_, _, address := serveClients(t)
 	bystander := admitted(t, address)
-	for _, bytes := range [][]byte{{0, 0, 0, 2, 0x0a, 0xff}, binary.BigEndian.AppendUint32(nil, maxRequestBytes+1)} {
+	for _, bytes := range [][]byte{{0, 0, 0, 2, 0x0a, 0xff}, binary.BigEndian.AppendUint32(nil, limits.MaxMessageBytes+1)} {
 		for _, g := range []fakeClient{dialAs(t, address, framed.FromClient), admitted(t, address)} {
 			_, err := g.raw.Write(bytes)
 			must(t, err)
@@ -185,25 +187,4 @@ func TestConnectionsThatHaveNotShakenHandsMakeWay(t *testing.T) {
 			}
 		})
 	}
-}
-
-func FuzzNativeRequest(f *testing.F) {
-	for _, req := range []*api.NativeRequest{{}, {Shard: 2, Get: &api.GetRequest{Table: "t"}}, {Shard: 2, Query: &api.QueryRequest{Tokens: []string{"x"}}}} {
-		message, _ := req.MarshalVT()
-		f.Add(message)
-	}
-	f.Fuzz(func(t *testing.T, message []byte) {
-		req, host := &api.NativeRequest{}, &heldHost{}
-		if req.UnmarshalVTUnsafe(message) != nil || req.Cancel {
-			return
-		}
-		replies := 0
-		s := &session{host: host, requests: metrics.NewRequests(), outbox: outbox.New(), enqueue: func(int, func([]byte)) { replies++ }}
-		s.caller.Trusted, s.queuedSize, s.open = true, framed.Size, map[uint64]*request{}
-		s.throttle = &throttle{emptyAt: map[quota.Account]time.Time{}}
-		must(t, s.receive(message))
-		if host.answerAll(nil); replies != 1 {
-			t.Errorf("%v got %d replies", req, replies)
-		}
-	})
 }

@@ -1,4 +1,4 @@
-package client
+package dispatch
 
 import (
 	"context"
@@ -24,34 +24,7 @@ const (
 	hangUpAfter = 5 * time.Second
 )
 
-var (
-	errLinkDown = errors.New("the link is down")
-	errLinkFull = errors.New("the link is full")
-	errSilent   = errors.New("it does not answer")
-)
-
-// event tells a call about one of its tries. Every try gets one event with a
-// reply or with a loss, unless it is withdrawn. An event with neither only wakes
-// the call, because the node has become suspect.
-type event struct {
-	link  *link
-	reply *api.NativeReply
-	lost  *api.Error
-	// With lost: the node may have received the try.
-	received bool
-}
-
-// inbox is where a call hears of its tries. A link never waits at one: it has room
-// for the end of every try, and for a nudge from each.
-type inbox chan event
-
-func newInbox() inbox { return make(inbox, 2*maxTries) }
-
-func (in inbox) nudge() {
-	if len(in) == 0 {
-		in <- event{}
-	}
-}
+var errSilent = errors.New("it does not answer")
 
 // link is the way to one node: a connection that is dialled when there is something
 // to send, and a judgement of whether the node is alive.
@@ -61,7 +34,7 @@ func (in inbox) nudge() {
 // half until it says anything. A node that is merely slow with some requests
 // answers the ping, and is left in peace.
 type link struct {
-	client  *Client
+	owner   *Dispatcher
 	node    uint32
 	suspect atomic.Bool
 	open    atomic.Pointer[connection] // nil until the handshake is over
@@ -70,16 +43,17 @@ type link struct {
 	// hangUp ends the connection, and is nil while there is none.
 	hangUp   context.CancelCauseFunc
 	redialAt time.Time
-	waiting  map[uint64]inbox
-	queue    *outbox.Queue
-	lastID   uint64
+	// failure is what a try is told that cannot be sent.
+	failure *api.Error
+	waiting map[uint64]inbox
+	queue   *outbox.Queue
+	lastID  uint64
 
 	watchdog *time.Timer
 	watching bool
 	// quietSince is when the node last spoke, or began to owe an answer.
-	quietSince   time.Time
-	pinged       bool
-	suspectSince time.Time
+	quietSince time.Time
+	pinged     bool
 }
 
 // connection is a connection with its own queue, so that a late flush cannot lose the next one's requests.
@@ -88,85 +62,51 @@ type connection struct {
 	queue *outbox.Queue
 }
 
-func (c *Client) link(node uint32) *link {
-	return c.links.get(node, func() *link {
-		l := &link{client: c, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
+func (d *Dispatcher) link(node uint32) *link {
+	return d.links.get(node, func() *link {
+		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
+		l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
 		l.watchdog = time.AfterFunc(hangUpAfter, l.watch)
 		l.watchdog.Stop()
 		return l
 	})
 }
 
-// send queues a try of a call, and returns its id.
-func (l *link) send(req *api.NativeRequest, events inbox, now time.Time) (uint64, error) {
-	defer l.flush()
+// send queues a try for the next flush, and returns its id.
+func (l *link) send(req *api.NativeRequest, events inbox) (uint64, *api.Error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hangUp == nil && !l.dial(now) {
-		return 0, errLinkDown
+	full := l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered
+	switch {
+	case l.hangUp == nil && !l.dial(), full && l.suspect.Load():
+		return 0, l.failure
+	case full:
+		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	}
-	if l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered {
-		return 0, errLinkFull
-	}
-	l.expect(now)
+	l.expect()
 	l.enqueue(req)
 	l.waiting[l.lastID] = events
 	return l.lastID, nil
 }
 
 // expect precedes whatever the node will owe an answer to.
-func (l *link) expect(now time.Time) {
+func (l *link) expect() {
 	if !l.owes() {
-		l.quietSince = now
+		l.quietSince = time.Now()
 	}
 	if !l.watching {
 		l.watching = true
-		l.watchdog.Reset(l.client.config.Silence / 2)
+		l.watchdog.Reset(l.owner.config.Silence / 2)
 	}
 }
 
-// outOfReach reports whether the node has long been suspect. Calls then avoid it,
-// so it is pinged, or it could never clear itself.
-func (l *link) outOfReach(now time.Time) bool {
-	if !l.suspect.Load() {
-		return false
-	}
-	defer l.flush()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if now.Sub(l.suspectSince) < detourAfter {
-		return false
-	}
-	if !l.owes() && (l.hangUp != nil || l.dial(now)) {
-		l.expect(now)
-		l.pinged = true
-		l.enqueue(&api.NativeRequest{})
-	}
-	return true
-}
-
-// doubt makes the node suspect, and reports whether it was not before.
-func (l *link) doubt() bool {
-	if l.suspect.Swap(true) {
-		return false
-	}
-	l.suspectSince = time.Now()
-	return true
-}
-
-// withdraw forgets a try, which the node may serve all the same.
-func (l *link) withdraw(id uint64) {
+// withdraw forgets a try, which the node may serve all the same, unless it is told to cancel it.
+// Ids are never used again, so that does no harm on a later connection.
+func (l *link) withdraw(id uint64, cancel bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.waiting, id)
-}
-
-// cancel tells the node that a try is no longer wanted. Ids are never used again, so it does no harm on a later connection.
-func (l *link) cancel(id uint64) {
-	defer l.flush()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.hangUp != nil {
+	if cancel && l.hangUp != nil {
 		l.put(&api.NativeRequest{Id: id, Cancel: true})
 	}
 }
@@ -193,13 +133,22 @@ func (l *link) flush() {
 
 // watch runs on the watchdog, for as long as the node owes an answer.
 func (l *link) watch() {
-	defer l.flush()
+	suspected := l.check()
+	l.flush()
+	if suspected {
+		l.owner.suspected(l.node)
+	}
+}
+
+// check reports whether the node has just become suspect.
+func (l *link) check() (suspected bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.watching = l.hangUp != nil && l.owes(); !l.watching {
-		return
+	l.watching = l.hangUp != nil && l.owes()
+	if !l.watching {
+		return false
 	}
-	half := l.client.config.Silence / 2
+	half := l.owner.config.Silence / 2
 	next := half
 	switch quiet := time.Since(l.quietSince); {
 	case quiet < half:
@@ -208,25 +157,24 @@ func (l *link) watch() {
 		// The ping gets its half even if it was this process that stood still.
 		l.pinged, l.quietSince = true, time.Now().Add(-half)
 		l.enqueue(&api.NativeRequest{})
-	case quiet > hangUpAfter+l.client.config.Silence:
+	case quiet > hangUpAfter+l.owner.config.Silence:
 		l.hangUp(errSilent)
-	case l.doubt():
-		for _, events := range l.waiting {
-			events.nudge()
-		}
+	default:
+		suspected = !l.suspect.Swap(true)
 	}
 	l.watchdog.Reset(next)
+	return suspected
 }
 
 // dial starts a connection, unless the last one has only just failed.
-func (l *link) dial(now time.Time) bool {
-	view := l.client.catalog.view.Load()
+func (l *link) dial() bool {
+	view := l.owner.catalog.view.Load()
 	node := view.Node(l.node)
-	if node == nil || now.Before(l.redialAt) {
+	if node == nil || time.Now().Before(l.redialAt) {
 		return false
 	}
-	ctx, hangUp := context.WithCancelCause(l.client.crew.Life)
-	if !l.client.crew.Go(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, view.Cluster)) }) {
+	ctx, hangUp := context.WithCancelCause(l.owner.crew.Life)
+	if !l.owner.crew.Go(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, view.Cluster)) }) {
 		hangUp(nil)
 		return false
 	}
@@ -238,7 +186,7 @@ func (l *link) dial(now time.Time) bool {
 func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, address string, cluster uint64) error {
 	var pump sync.WaitGroup
 	defer pump.Wait()
-	conn, err := l.client.openFramed(ctx, address, cluster)
+	conn, err := l.owner.openFramed(ctx, address, cluster)
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
 		l.open.Store(&connection{conn, l.queue})
@@ -250,13 +198,13 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 }
 
 // openFramed makes a framed connection, which is closed when the context ends.
-func (c *Client) openFramed(ctx context.Context, address string, cluster uint64) (*framed.Conn, error) {
-	raw, err := c.config.Dialer(ctx, address)
+func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uint64) (*framed.Conn, error) {
+	raw, err := d.config.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	conn := framed.Open(ctx, raw, framed.FromClient, address, c.config.TLS)
-	if err := conn.SendHandshake(&api.NativeHello{Cluster: cluster, ApiKey: c.config.APIKey, Gateway: c.config.View != nil}); err != nil {
+	conn := framed.Open(ctx, raw, framed.FromClient, address, d.config.TLS)
+	if err := conn.SendHandshake(&api.NativeHello{Cluster: cluster, ApiKey: d.config.APIKey, Gateway: d.config.Local != nil}); err != nil {
 		return nil, err
 	}
 	var welcome api.NativeReply
@@ -272,7 +220,7 @@ func (c *Client) openFramed(ctx context.Context, address string, cluster uint64)
 func (l *link) receive(conn *framed.Conn) error {
 	for {
 		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
-		message, err := conn.Receive(maxReplyBytes)
+		message, err := conn.Receive(MaxReplyBytes)
 		if err != nil {
 			return err
 		}
@@ -291,7 +239,7 @@ func (l *link) receive(conn *framed.Conn) error {
 		delete(l.waiting, reply.Id)
 		l.mu.Unlock()
 		if events != nil {
-			events <- event{link: l, reply: reply}
+			events <- event{node: l.node, id: reply.Id, reply: reply}
 		}
 	}
 }
@@ -311,22 +259,24 @@ func clipRecords(reply *api.NativeReply) {
 	}
 }
 
-// fail gives back the tries of a connection that has ended. The node stays suspect
-// until it speaks on another.
+// fail gives back the tries of a connection that has ended. The node stays suspect until it speaks on another.
 func (l *link) fail(node *api.Node, cause error) {
-	err, answered := fromStatus(cause)
-	if !answered {
-		err = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %s at %s: %s", node.Name, node.Address, err.Message)
+	err, refused := errors.AsType[*api.Error](cause)
+	if !refused {
+		err = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %s at %s: %v", node.Name, node.Address, cause)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.doubt()
+	l.suspect.Store(true)
 	established := l.open.Swap(nil) != nil // Until then, no request is sent.
-	for _, events := range l.waiting {
-		events <- event{link: l, lost: err, received: established}
+	for id, events := range l.waiting {
+		events <- event{node: l.node, id: id, lost: err, received: established}
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
 	l.pinged = false
 	l.queue = outbox.New()
+	if err.Code == api.Error_UNAVAILABLE {
+		l.failure = err
+	}
 }

@@ -1,4 +1,4 @@
-package client
+package dispatch
 
 import (
 	"math/rand/v2"
@@ -29,7 +29,8 @@ func (r *relays) of(id uint64) uint32 {
 
 // note takes what a page said. A query that failed says 0, in case its relay was the cause.
 func (r *relays) note(id uint64, n uint32) {
-	if n = min(n, maxRelays); n != r.of(id) {
+	n = min(n, maxRelays)
+	if n != r.of(id) {
 		r[uint8(id)].Store(id&^maxRelays | uint64(n))
 	}
 }

@@ -2,8 +2,6 @@ package frontend
 
 import (
 	"context"
-	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -12,11 +10,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
@@ -29,7 +26,7 @@ const (
 	// share is what one account may hold of it.
 	share = testMemory * 3 / 4
 	// tooManyGets do not fit in that.
-	tooManyGets = share/requestBytes + 3
+	tooManyGets = share/limits.RequestBytes + 3
 )
 
 // heldHost keeps requests until the test answers them.
@@ -112,32 +109,13 @@ func startServer(t *testing.T) (*Server, *grpc.ClientConn) {
 	return s, conn
 }
 
-func openDirect(t *testing.T, header ...string) (*heldHost, api.Records_DirectClient) {
-	s, conn := startServer(t)
-	host := &heldHost{}
-	s.Attach(Backend{Host: host, Requests: metrics.NewRequests()})
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), header...), time.Minute)
+// openStream opens the one kind of stream in which a caller sends many messages.
+func openStream(t *testing.T, conn *grpc.ClientConn) grpc_reflection_v1.ServerReflection_ServerReflectionInfoClient {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	stream, err := api.NewRecordsClient(conn).Direct(ctx)
+	stream, err := grpc_reflection_v1.NewServerReflectionClient(conn).ServerReflectionInfo(ctx)
 	must(t, err)
-	return host, stream
-}
-
-// ask sends some gets and then a ping, and returns the replies that precede the ping's.
-func ask(t *testing.T, stream api.Records_DirectClient, gets int, others ...*api.NativeRequest) (replies []*api.NativeReply) {
-	const ping = 1 << 40
-	batch := &api.DirectRequests{}
-	for id := range gets {
-		batch.Requests = append(batch.Requests, &api.NativeRequest{Id: uint64(id), Shard: 2, Get: &api.GetRequest{}})
-	}
-	batch.Requests = append(append(batch.Requests, others...), &api.NativeRequest{Id: ping})
-	must(t, stream.Send(batch))
-	for len(replies) == 0 || replies[len(replies)-1].Id != ping {
-		in, err := stream.Recv()
-		must(t, err)
-		replies = append(replies, in.Replies...)
-	}
-	return replies[:len(replies)-1]
+	return stream
 }
 
 func wantCode(t *testing.T, err error, code api.Error_Code) {
@@ -145,11 +123,6 @@ func wantCode(t *testing.T, err error, code api.Error_Code) {
 	if got := grpcutil.FromStatus(err); got.GetCode() != code {
 		t.Errorf("got %v, want %s", err, code.Name())
 	}
-}
-
-func TestAFullStreamRefusesRequestsButAnswersPings(t *testing.T) {
-	host, stream := openDirect(t)
-	fillWithGets(t, host, func(gets int) []*api.NativeReply { return ask(t, stream, gets) })
 }
 
 func fillWithGets(t *testing.T, host *heldHost, ask func(gets int) []*api.NativeReply) {
@@ -175,41 +148,12 @@ func (h *heldHost) answerWrites(record []byte) {
 	h.answerAllWith(&wire.Reply{Result: &wire.Reply_Write{Write: &api.WriteReply{Record: record}}})
 }
 
-func TestAStreamThatIsNotReadIsCutOffAndBlocksNobody(t *testing.T) {
-	host, stream := openDirect(t)
-	record := make([]byte, 256<<10)
-	gets := 2 * testMemory / len(record)
-	ask(t, stream, gets)
-	host.answerWrites(record)
-	for got := 0; got < gets; {
-		in, err := stream.Recv()
-		if err != nil {
-			wantCode(t, err, api.Error_UNAVAILABLE)
-			return
-		}
-		got += len(in.Replies)
-	}
-	t.Error("every reply was kept")
-}
-
-func TestRepliesOutliveTheLastRequest(t *testing.T) {
-	host, stream := openDirect(t)
-	ask(t, stream, 1)
-	must(t, stream.CloseSend())
-	host.answerAll([]byte("record"))
-	in, err := stream.Recv()
-	must(t, err)
-	if _, err := stream.Recv(); string(in.Replies[0].Get.Record) != "record" || !errors.Is(err, io.EOF) {
-		t.Errorf("got %v, then %v", in, err)
-	}
-}
-
 func TestIllFormedRequestsAreInvalid(t *testing.T) {
-	_, stream := openDirect(t)
-	replies := ask(t, stream, 0,
-		&api.NativeRequest{Shard: 2, Get: &api.GetRequest{}, Write: &api.WriteRequest{}},
-		&api.NativeRequest{Shard: api.CatalogShard, Get: &api.GetRequest{}},
-		&api.NativeRequest{Get: &api.GetRequest{}})
+	_, _, address := serveClients(t)
+	replies := admitted(t, address).askWith(0,
+		&api.NativeRequest{Id: 1, Shard: 2, Get: &api.GetRequest{}, Write: &api.WriteRequest{}},
+		&api.NativeRequest{Id: 2, Shard: api.CatalogShard, Get: &api.GetRequest{}},
+		&api.NativeRequest{Id: 3, Get: &api.GetRequest{}})
 	for i := range 3 {
 		if replies[i].Error.GetCode() != api.Error_INVALID {
 			t.Errorf("request %d got %v", i, replies[i])
@@ -226,16 +170,10 @@ func TestMalformedProtobufIsInvalid(t *testing.T) {
 	s.Attach(Backend{Host: &heldHost{}})
 	wantCode(t, conn.Invoke(t.Context(), api.Records_Get_FullMethodName, garbage{}, &api.GetReply{}), api.Error_INVALID)
 
-	_, stream := openDirect(t)
+	stream := openStream(t, conn)
 	must(t, stream.SendMsg(garbage{}))
 	_, err := stream.Recv()
 	wantCode(t, err, api.Error_INVALID)
-}
-
-func TestAStreamMeantForAnotherClusterIsRefused(t *testing.T) {
-	_, stream := openDirect(t, api.ClusterHeader, api.ClusterName(8))
-	_, err := stream.Recv()
-	wantCode(t, err, api.Error_UNAVAILABLE)
 }
 
 func TestHealthFollowsTheNodesLife(t *testing.T) {

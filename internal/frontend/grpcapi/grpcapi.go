@@ -1,10 +1,14 @@
-package frontend
+// Package grpcapi stands between gRPC and the methods of a service. It puts every method behind an interceptor,
+// which runs before any of the request is read, and keeps each message within its caller's share of memory.
+package grpcapi
 
 import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,24 +16,36 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
-// roomPoll is how often a stream looks whether its account has room for its next message.
-const roomPoll = 10 * time.Millisecond
+const (
+	// StreamWindow is what a caller may send unasked on one stream. gRPC widens it for a message that is being read.
+	StreamWindow = 64 << 10
+	// roomPoll is how often a stream looks whether its account has room for its next message.
+	roomPoll = 10 * time.Millisecond
+)
 
-// registrar puts every method of a service behind an interceptor, and reads its messages within the caller's memory.
-type registrar struct {
-	*Server
-	intercept interceptor
+// Interceptor lets a call in, or says why not. The context that it returns is the method's.
+type Interceptor func(ctx context.Context, conn *ingress.Conn) (context.Context, error)
+
+// Registrar registers services with a server, behind an interceptor.
+type Registrar struct {
+	Server    *grpc.Server
+	Intercept Interceptor
+	Throttle  *limits.Throttle
+	// Calls counts the unary calls in progress.
+	Calls *atomic.Int64
 }
 
 // GetServiceInfo is for the reflection service.
-func (r registrar) GetServiceInfo() map[string]grpc.ServiceInfo { return r.grpc.GetServiceInfo() }
+func (r Registrar) GetServiceInfo() map[string]grpc.ServiceInfo { return r.Server.GetServiceInfo() }
 
-func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
+// RegisterService is called by the generated code.
+func (r Registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
 	desc := *service
 	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i, m := range service.Methods {
@@ -38,29 +54,29 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, impl any) {
 	for i, m := range service.Streams {
 		desc.Streams[i].Handler = r.streaming(m.Handler)
 	}
-	r.grpc.RegisterService(&desc, impl)
+	r.Server.RegisterService(&desc, impl)
 }
 
 // enter takes a call through the interceptor. One that leaves its connection a stranger's counts against what that may spend.
-func (r registrar) enter(ctx context.Context) (context.Context, *ingress.Conn, error) {
+func (r Registrar) enter(ctx context.Context) (context.Context, *ingress.Conn, error) {
 	p, _ := grpcpeer.FromContext(ctx)
 	conn := ingress.Of(p.Addr)
-	ctx, err := r.intercept(ctx, conn)
+	ctx, err := r.Intercept(ctx, conn)
 	if conn.Stranger() {
-		conn.Spend(callBytes / 2)
+		conn.Spend(limits.CallBytes / 2)
 	}
 	return ctx, conn, err
 }
 
-func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHandler {
+func (r Registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHandler {
 	return func(impl any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		entered, conn, err := r.enter(ctx)
 		if err != nil {
-			return nil, grpcutil.ToStatus(turnAway(err, func() bool { return writes && mayRetry(ctx) }))
+			return nil, grpcutil.ToStatus(limits.TurnAway(err, func() bool { return writes && mayRetry(ctx) }))
 		}
-		r.calls.Add(1)
-		defer r.calls.Add(-1)
-		memory := reservationOf(entered)
+		r.Calls.Add(1)
+		defer r.Calls.Add(-1)
+		memory := limits.ReservationOf(entered)
 		reply, err := handler(impl, entered, func(req any) error { return r.receiveOnly(entered, conn, req, writes) }, nil)
 		var buffer *[]byte
 		if err == nil {
@@ -75,36 +91,36 @@ func (r registrar) unary(handler grpc.MethodHandler, writes bool) grpc.MethodHan
 }
 
 // receiveOnly receives a unary call's request, if the caller has room for it.
-func (s *Server) receiveOnly(ctx context.Context, conn *ingress.Conn, req any, writes bool) error {
-	in, err := grpcutil.Next(ctx, maxRequestBytes)
+func (r Registrar) receiveOnly(ctx context.Context, conn *ingress.Conn, req any, writes bool) error {
+	in, err := grpcutil.Next(ctx, limits.MaxMessageBytes)
 	switch {
 	case errors.Is(err, io.EOF):
 		return api.Errorf(api.Error_INVALID, "the call has no request")
 	case err != nil:
 		return err
 	}
-	refusal := checkSize(in.Size, 0)
-	if refusal == nil && !reservationOf(ctx).Grow(copies*in.Size) {
-		refusal = noMemory()
+	refusal := limits.CheckSize(in.Size, 0)
+	if refusal == nil && !limits.ReservationOf(ctx).Grow(limits.Copies*in.Size) {
+		refusal = limits.NoMemory()
 	}
 	if refusal == nil {
 		return decode(in, req)
 	}
-	err = turnAway(refusal, func() bool { return writes && isRetry(in) })
+	err = limits.TurnAway(refusal, func() bool { return writes && isRetry(in) })
 	// The caller may send the message all the same, and the connection would have to read past it.
-	conn.Pause(s.throttle.charge(quota.FromContext(ctx), refusalOf(in.Size), time.Now()))
+	conn.Pause(r.Throttle.Charge(quota.FromContext(ctx), limits.RefusalCost(in.Size), time.Now()))
 	return err
 }
 
 func mayRetry(ctx context.Context) bool {
-	in, err := grpcutil.Next(ctx, maxRequestBytes)
+	in, err := grpcutil.Next(ctx, limits.MaxMessageBytes)
 	return err != nil || isRetry(in)
 }
 
 // isRetry reads a write that will not be served. One that is too large to read without room may be a retry.
 func isRetry(in grpcutil.Incoming) bool {
 	var write api.WriteRequest
-	return in.Size > streamWindow || decode(in, &write) != nil || write.Retry
+	return in.Size > StreamWindow || decode(in, &write) != nil || write.Retry
 }
 
 // decode reads a message into a request, or an *grpcutil.Raw. Left to gRPC, a malformed one would be "internal".
@@ -113,8 +129,8 @@ func decode(in grpcutil.Incoming, req any) error {
 	if err != nil {
 		return err
 	}
-	if m, ok := req.(proto.Message); ok && grpcutil.CountFields(data, m.ProtoReflect().Descriptor(), maxFields) > maxFields {
-		return tooManyFields()
+	if m, ok := req.(proto.Message); ok && grpcutil.CountFields(data, m.ProtoReflect().Descriptor(), limits.MaxFields) > limits.MaxFields {
+		return limits.TooManyFields()
 	}
 	if err := grpcutil.Decode(data, req); err != nil {
 		return malformed(err)
@@ -126,16 +142,16 @@ func malformed(err error) *api.Error {
 	return api.Errorf(api.Error_INVALID, "the request is malformed protobuf: %v", err)
 }
 
-func (r registrar) streaming(handler grpc.StreamHandler) grpc.StreamHandler {
+func (r Registrar) streaming(handler grpc.StreamHandler) grpc.StreamHandler {
 	return func(impl any, stream grpc.ServerStream) error {
 		ctx, _, err := r.enter(stream.Context())
 		if err != nil {
 			return grpcutil.ToStatus(err)
 		}
-		memory := reservationOf(ctx)
+		memory := limits.ReservationOf(ctx)
 		defer memory.Release()
-		if !memory.Grow(streamWindow) {
-			return grpcutil.ToStatus(noMemory())
+		if !memory.Grow(StreamWindow) {
+			return grpcutil.ToStatus(limits.NoMemory())
 		}
 		return grpcutil.ToStatus(handler(impl, &enteredStream{ServerStream: stream, ctx: ctx, memory: memory}))
 	}
@@ -156,13 +172,13 @@ func (s *enteredStream) Context() context.Context { return s.ctx }
 func (s *enteredStream) RecvMsg(req any) error {
 	s.memory.Shrink(s.extra)
 	s.extra = 0
-	in, err := grpcutil.Next(s.ctx, maxRequestBytes)
+	in, err := grpcutil.Next(s.ctx, limits.MaxMessageBytes)
 	if err != nil {
 		return err
 	}
-	if in.Size > streamWindow {
+	if in.Size > StreamWindow {
 		for !s.memory.Grow(2 * in.Size) {
-			sleep(s.ctx, roomPoll)
+			limits.Sleep(s.ctx, roomPoll)
 			if s.ctx.Err() != nil {
 				return s.ctx.Err()
 			}
@@ -170,4 +186,19 @@ func (s *enteredStream) RecvMsg(req any) error {
 		s.extra = 2 * in.Size
 	}
 	return decode(in, req)
+}
+
+// lend releases a reservation when gRPC is done with a buffer, which is not before the client reads.
+// If a stream or its connection breaks, gRPC may drop the buffer without a word.
+func lend(conn *ingress.Conn, buffer *[]byte, memory *quota.Reservation) grpcutil.Lent {
+	stop := context.AfterFunc(conn.Life, memory.Release)
+	release := func(stop func() bool) {
+		stop()
+		memory.Release()
+	}
+	dropped := runtime.AddCleanup(buffer, release, stop)
+	return grpcutil.Lent{Buffer: buffer, Returned: func() {
+		dropped.Stop()
+		release(stop)
+	}}
 }

@@ -1,4 +1,4 @@
-package frontend
+package limits
 
 import (
 	"context"
@@ -25,16 +25,22 @@ const (
 
 	// An account may be so far ahead before it waits, and waits no longer than maxWait at a time.
 	burst, maxWait = 20 * time.Millisecond, 2 * time.Second
+	// MaxDebt is the most that an account can owe.
+	MaxDebt = burst + maxWait
 	// No wait is longer than so many times its own cost, so one bad client of an account does not stop the others at each ping.
 	maxWaitFactor = 500
 	// sharedTicks is for how many sweeps a node counts as shared after one key's request has followed another's.
 	sharedTicks = 4
 )
 
-func refusalOf(size int) time.Duration { return refusalCost + time.Duration(size)*byteCost }
+// RefusalCost returns the cost of a request that achieves nothing.
+func RefusalCost(size int) time.Duration { return refusalCost + time.Duration(size)*byteCost }
 
-// throttle is a leaky bucket for each account that has lately had a cost.
-type throttle struct {
+// PingCost returns the cost of a message that asks nothing of a shard.
+func PingCost(size int) time.Duration { return pingCost + time.Duration(size)*byteCost }
+
+// Throttle is a leaky bucket for each account that has lately had a cost. The zero Throttle is ready.
+type Throttle struct {
 	lastKey atomic.Uint64
 	shared  atomic.Int32 // ticks left
 
@@ -42,55 +48,60 @@ type throttle struct {
 	emptyAt map[quota.Account]time.Time
 }
 
-// outcome is what a request's cost depends on.
-type outcome struct {
-	size  int
-	write bool
-	// full marks a query for whole records, which may be refused after most of its work.
-	full bool
-	page *api.QueryReply
-	err  *api.Error
+// Outcome is what a request's cost depends on.
+type Outcome struct {
+	Size  int
+	Write bool
+	// Full marks a query for whole records, which may be refused after most of its work.
+	Full bool
+	Page *api.QueryReply
+	Err  *api.Error
 }
 
-func (o outcome) largeLookup() bool { return !o.write && o.size > largeBytes }
+// LargeLookup reports whether the request has a cost for its size alone.
+func (o Outcome) LargeLookup() bool { return !o.Write && o.Size > largeBytes }
 
-// costOf is told of every request that has been to its shard.
-func (t *throttle) costOf(account quota.Account, o outcome) time.Duration {
+// CostOf is told of every request that has been to its shard.
+func (t *Throttle) CostOf(account quota.Account, o Outcome) time.Duration {
 	if account.IsKey() && t.lastKey.Load() != uint64(account) && t.lastKey.Swap(uint64(account)) != 0 {
 		t.shared.Store(sharedTicks)
 	}
-	switch code := o.err.GetCode(); {
-	case code == api.Error_INVALID, o.largeLookup():
-		return refusalOf(o.size)
+	switch code := o.Err.GetCode(); {
+	case code == api.Error_INVALID, o.LargeLookup():
+		return RefusalCost(o.Size)
 	case t.shared.Load() <= 0:
 		return 0
-	case o.full && code == api.Error_OVERLOADED:
+	case o.Full && code == api.Error_OVERLOADED:
 		return largeBytes * pageByteCost
 	}
 	size := 0
-	for _, row := range o.page.GetRecords() {
+	for _, row := range o.Page.GetRecords() {
 		size += len(row)
 	}
 	return time.Duration(max(size-largeBytes, 0)) * pageByteCost
 }
 
-// charge returns how long the caller must wait.
-func (t *throttle) charge(account quota.Account, cost time.Duration, now time.Time) time.Duration {
+// Charge returns how long the caller must wait.
+func (t *Throttle) Charge(account quota.Account, cost time.Duration, now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	owed := min(max(t.emptyAt[account].Sub(now), 0)+cost, burst+maxWait)
+	if t.emptyAt == nil {
+		t.emptyAt = map[quota.Account]time.Time{}
+	}
+	owed := min(max(t.emptyAt[account].Sub(now), 0)+cost, MaxDebt)
 	t.emptyAt[account] = now.Add(owed)
 	return min(max(owed-burst, 0), maxWaitFactor*cost)
 }
 
-// delay makes an HTTP or gRPC call wait for a cost.
-func (t *throttle) delay(ctx context.Context, cost time.Duration) {
+// Delay makes an HTTP or gRPC call wait for a cost.
+func (t *Throttle) Delay(ctx context.Context, cost time.Duration) {
 	if cost > 0 {
-		sleep(ctx, t.charge(quota.FromContext(ctx), cost, time.Now()))
+		Sleep(ctx, t.Charge(quota.FromContext(ctx), cost, time.Now()))
 	}
 }
 
-func (t *throttle) tick(now time.Time) {
+// Tick must be called a few times a second.
+func (t *Throttle) Tick(now time.Time) {
 	if t.shared.Load() > 0 {
 		t.shared.Add(-1)
 	}
@@ -99,8 +110,8 @@ func (t *throttle) tick(now time.Time) {
 	maps.DeleteFunc(t.emptyAt, func(_ quota.Account, at time.Time) bool { return at.Before(now) })
 }
 
-// sleep returns early if the context ends.
-func sleep(ctx context.Context, d time.Duration) {
+// Sleep returns early if the context ends.
+func Sleep(ctx context.Context, d time.Duration) {
 	if d <= 0 {
 		return
 	}

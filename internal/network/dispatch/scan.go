@@ -1,4 +1,4 @@
-package client
+package dispatch
 
 import (
 	"context"
@@ -16,25 +16,26 @@ const scanPageBytes = 1 << 20
 
 // Scan reads one page of a table. Pages go shard by shard, in no order that means
 // anything. A record that exists from the first page to the last is in exactly one.
-func (c *Client) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+func (d *Dispatcher) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
 	limit := schema.PageLimit(req.Limit)
 	at, err := parseScanCursor(req.Cursor)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithDeadline(ctx, c.deadline(ctx, time.Now()))
+	ctx, cancel := context.WithDeadline(ctx, d.Deadline(ctx, time.Now()))
 	defer cancel()
 
 	page := &api.ScanReply{}
 	for size := 0; len(page.Records) < limit && size < scanPageBytes; {
-		part, following, err := c.scanShard(ctx, req.Table, &at, limit-len(page.Records))
+		part, following, err := d.scanShard(ctx, req.Table, &at, limit-len(page.Records))
 		if err != nil {
 			return nil, err
 		}
 		page.Records = append(page.Records, part.GetRecords()...)
 		page.Versions = append(page.Versions, part.GetVersions()...)
 		size += part.SizeVT()
-		if at.after = part.GetCursor(); len(at.after) == 0 {
+		at.after = part.GetCursor()
+		if len(at.after) == 0 {
 			if len(following) == 0 {
 				return page, nil
 			}
@@ -46,12 +47,12 @@ func (c *Client) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply
 }
 
 // scanShard reads on from a cursor within its shard, and also returns the ranges after that one.
-func (c *Client) scanShard(ctx context.Context, name string, at *scanCursor, limit int) (*api.ScanReply, []*api.Range, error) {
+func (d *Dispatcher) scanShard(ctx context.Context, name string, at *scanCursor, limit int) (*api.ScanReply, []*api.Range, error) {
 	var (
 		table     *api.Table
 		following []*api.Range
 	)
-	k := c.newCall()
+	k := d.newCall()
 	k.request.Scan = &api.ScanRequest{Table: name, Limit: uint32(limit), Cursor: at.after}
 	reply, err := k.do(ctx, func(view *topology.View) (_ target, err error) {
 		if table, err = tableNamed(view, name); err != nil {

@@ -1,0 +1,67 @@
+package frontend
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+)
+
+const (
+	minConnections, maxConnections = 2048, 32768
+	minStrangers, maxStrangers     = 512, 4096
+
+	// sweepInterval is how soon a revoked or expired key loses its connections.
+	sweepInterval = 250 * time.Millisecond
+)
+
+// connectionLimits leaves a quarter of the files for the storage, which stops the node if it cannot open one.
+func connectionLimits(cfg Config) ingress.Limits {
+	fit := memory.Connections(cfg.MemoryBytes) / ingress.ConnBytes
+	allowed := ingress.Limits{
+		Admitted: min(max(fit, minConnections), maxConnections), Strangers: min(max(fit/4, minStrangers), maxStrangers), Handshakes: cfg.TLS != nil,
+	}
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
+		most := int(min(files.Cur, 4*maxConnections))
+		allowed.Admitted, allowed.Strangers = min(allowed.Admitted, most/2), min(allowed.Strangers, most/8)
+	}
+	return allowed
+}
+
+// admit lets an authenticated caller keep its connection, and returns its account.
+func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quota.Account, *api.Error) {
+	caller, account := callerOf(ctx), conn.Address
+	if key := b.Host.View().APIKeyHashed(caller.KeyHash); key != nil {
+		account = quota.OfKey(key.Id)
+	}
+	valid := func() bool {
+		_, refusal := caller.Rights(b.Host.View())
+		return refusal == nil
+	}
+	if conn.Stranger() && !conn.Admit(account, valid) {
+		return 0, limits.Overloaded("this caller has its share of the node's connections")
+	}
+	return account, nil
+}
+
+// isStranger is for calls that need no credentials. Without TLS there are none to wait for, so it admits the caller if it can.
+func (s *Server) isStranger(conn *ingress.Conn) bool {
+	return conn.Stranger() && (s.TLS != nil || !conn.Admit(conn.Address, func() bool { return true }))
+}
+
+// Held returns what all clients together hold of the node.
+func (s *Server) Held() (connections, bytes int) { return s.connections.Admitted(), s.Memory.Used() }
+
+// sweep runs until the context ends.
+func (s *Server) sweep(ctx context.Context) {
+	every(ctx, sweepInterval, func() {
+		s.connections.CloseInvalid()
+		s.throttle.Tick(time.Now())
+	})
+}

@@ -1,0 +1,91 @@
+// Package gateway takes the reads and writes that come by HTTP or plain gRPC, from callers that do not route by themselves.
+//
+// It routes and retries for them just as the Go client would, with the same dispatcher. A request for a
+// replica on this node goes straight to the host, and any other over a connection in the native protocol.
+// Either way it is charged to the account in its context, and is cancelled at the shard when that context is.
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Host is what a gateway needs of the replica host.
+type Host interface {
+	View() *topology.View
+	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
+	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+}
+
+// Config is what a gateway is made of.
+type Config struct {
+	Node     uint32
+	Host     Host
+	Dialer   *transport.Dialer
+	Memory   *quota.Pool
+	Requests *metrics.Requests
+}
+
+// Gateway has the methods Write, Get, Scan and Query, and must be closed. It trusts its caller to have checked the rights.
+type Gateway struct{ *dispatch.Dispatcher }
+
+// New returns a gateway, which dials other nodes when it first has something for them.
+func New(cfg Config) *Gateway {
+	node := local{cfg}
+	return &Gateway{dispatch.New(dispatch.Config{TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, ReadCatalog: node.readCatalog, Local: node})}
+}
+
+// local is the dispatch.Local of this node.
+type local struct{ Config }
+
+func (l local) ID() uint32           { return l.Node }
+func (l local) View() *topology.View { return l.Host.View() }
+
+// Submit charges and counts a request as a client session would.
+func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply)) {
+	req, err := wire.FromNative(native)
+	memory := new(l.Memory.For(quota.Account(native.Account)))
+	if err == nil && !memory.Grow(limits.AtShard(native.SizeVT(), len(native.Query.GetFilter())+len(native.Query.GetTokens()))) {
+		err = limits.NoMemory()
+	}
+	if err != nil {
+		respond(&api.NativeReply{Error: err})
+		return
+	}
+	req.Account = native.Account
+	timer := l.Requests.Start(req)
+	l.Host.Submit(native.Shard, req, cancelled, func(reply *wire.Reply) {
+		memory.Release()
+		timer.Stop(reply.Error)
+		respond(reply.Native(0))
+	})
+}
+
+// readCatalog asks the catalog's leader, since the node's own copy may be behind.
+func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.View, error) {
+	deadline, _ := ctx.Deadline()
+	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: have.Version, Fresh: true}}}
+	replies := make(chan *wire.Reply, 1)
+	l.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: read}}, time.Until(deadline)*9/10, func(r *wire.Reply) { replies <- r })
+	select {
+	case reply := <-replies:
+		if reply.Error != nil {
+			return nil, reply.Error
+		}
+		if delta := reply.GetCatalog().GetDelta(); delta != nil {
+			return have.Apply(delta), nil
+		}
+		return have, nil
+	case <-ctx.Done():
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "the catalog did not answer in time")
+	}
+}

@@ -1,0 +1,103 @@
+// Package limits says what a caller may take of a node, whichever protocol it speaks: how large a request may be,
+// how much memory its calls hold (this file), and how much time it may waste (throttle.go).
+//
+// Every call is charged to an account. Memory is reserved before it is used: for a request when its size is
+// announced, and for a reply before that is serialized. It is given back when the reply is with the kernel.
+package limits
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+)
+
+const (
+	// CallBytes is what an HTTP or gRPC call takes besides its messages: a goroutine, headers and buffers.
+	CallBytes = 32 << 10
+	// Copies is how many times over such a call holds its messages: as they came, as they are passed on, and as they go.
+	Copies = 3
+	// RequestBytes is what a request at a shard takes besides its message.
+	RequestBytes = 2 << 10
+	// fieldBytes is what a field can take once it is decoded.
+	fieldBytes = 128
+	// MaxFields bounds the work of decoding a message. A query with a token for each of the most shards is within it.
+	MaxFields = 8192
+
+	// MaxRequestBytes is several times the largest record. A longer request is refused undecoded.
+	MaxRequestBytes = 2<<20 + 4<<10
+	// MaxMessageBytes is the longest message that is so much as skipped. A longer one ends its connection or stream.
+	MaxMessageBytes = 8 << 20
+)
+
+// AtShard returns the memory that a request of some size holds until its shard has answered. The shard makes one copy: a command, or a plan.
+func AtShard(size, fields int) int { return RequestBytes + 2*size + fields*fieldBytes }
+
+// Message is a request or a reply.
+type Message interface{ SizeVT() int }
+
+type reservationKey struct{}
+
+// Begin charges an HTTP or gRPC call to an account. Whoever begins a call releases ReservationOf it.
+func Begin(ctx context.Context, pool *quota.Pool, account quota.Account) (context.Context, error) {
+	memory := new(pool.For(account))
+	if !memory.Grow(CallBytes) {
+		return nil, NoMemory()
+	}
+	return context.WithValue(quota.NewContext(ctx, account), reservationKey{}, memory), nil
+}
+
+// ReservationOf returns a call's memory. Other nodes' calls are not charged, and nor are strangers', which ingress bounds.
+func ReservationOf(ctx context.Context) *quota.Reservation {
+	if memory, ok := ctx.Value(reservationKey{}).(*quota.Reservation); ok {
+		return memory
+	}
+	return &quota.Reservation{}
+}
+
+// ReserveReply returns the reply to a call that changed nothing, if the caller has room for it.
+func ReserveReply[Reply Message](ctx context.Context, reply Reply) (none Reply, _ error) {
+	if !ReservationOf(ctx).Grow(Copies * reply.SizeVT()) {
+		return none, NoMemory()
+	}
+	return reply, nil
+}
+
+// NoMemory refuses a call for which its account has no room.
+func NoMemory() *api.Error {
+	return Overloaded("this caller's requests and unread replies have taken its share of the node's memory")
+}
+
+// CheckSize refuses a request that has too many bytes or fields.
+func CheckSize(size, fields int) *api.Error {
+	switch {
+	case size > MaxRequestBytes:
+		return api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", size)
+	case fields > MaxFields:
+		return TooManyFields()
+	}
+	return nil
+}
+
+// TooManyFields refuses a request that has more than MaxFields.
+func TooManyFields() *api.Error {
+	return api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", MaxFields)
+}
+
+// Overloaded refuses a call that may be sent again soon.
+func Overloaded(why string) *api.Error {
+	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", why)
+	err.RetryAfterMs = 50
+	return err
+}
+
+// TurnAway words a refusal that no shard has seen. One that invites another try must not
+// tell the retry of a write that nothing was written: an earlier try may have been.
+func TurnAway(err error, isRetry func() bool) error {
+	e, _ := errors.AsType[*api.Error](err)
+	if (e.GetCode() == api.Error_UNAVAILABLE || e.GetCode() == api.Error_OVERLOADED) && isRetry() {
+		return e.InDoubt()
+	}
+	return err
+}

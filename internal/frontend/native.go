@@ -1,0 +1,49 @@
+package frontend
+
+import (
+	"context"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/native"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// serveNative shakes hands with a client that routes by itself, and then serves its session.
+func (s *Server) serveNative(conn *transport.ClientConn) {
+	var hello api.NativeHello
+	if conn.ReceiveHandshake(&hello) != nil {
+		return
+	}
+	ctx := withOrigin(s.life, conn.RemoteAddr().String(), "native protocol", conn.TLS)
+	ctx, end := context.WithCancelCause(s.withCaller(ctx, certs.RoleOf(conn.TLS), hello.ApiKey))
+	defer end(nil)
+	conn.EndWhenRevoked(ctx, end)
+	session, refusal := s.admitSession(ctx, conn, &hello)
+	if conn.SendHandshake(&api.NativeReply{Error: refusal}) == nil && refusal == nil {
+		native.Serve(ctx, conn, session)
+	}
+}
+
+func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, hello *api.NativeHello) (session native.Config, refusal *api.Error) {
+	b, _, err := s.authorize(ctx, auth.AllTables, api.Grant_NONE)
+	if err != nil {
+		return session, shard.AsError(err)
+	}
+	session = native.Config{
+		Host: b.Host, Requests: b.Requests, Memory: s.Memory, Throttle: &s.throttle, Caller: callerOf(ctx),
+		Gateway: hello.Gateway && (s.TLS == nil || certs.RoleOf(conn.TLS) == certs.Node),
+		Refuse:  func(err *api.Error) *api.Error { return s.refuse(ctx, err) },
+	}
+	if session.Gateway {
+		conn.Ingress.AdmitNode()
+	} else {
+		session.Account, refusal = s.admit(ctx, b, conn.Ingress)
+	}
+	if refusal == nil && hello.Cluster != b.Host.View().Cluster {
+		refusal = api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")
+	}
+	return session, refusal
+}

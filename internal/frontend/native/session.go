@@ -1,0 +1,283 @@
+package native
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// A shorter request than this is decoded without a count of its fields.
+	uncountedBytes = 256
+	// A longer reply to a read gives way to a refusal if its account has no room. Were it cut off
+	// instead, a session that reads too slowly would ask for them all again at once, and never get through.
+	smallReplyBytes = 1 << 10
+	// A session with more unsent than this is cut off once its account has used up its overdraft.
+	backlogBytes = 64 << 10
+	// A slow session has slowRequests read, and then waits for slowPause. That is more than refusals are allowed.
+	slowRequests, slowPause = 2, time.Millisecond
+)
+
+var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()
+
+// session is one client's connection. A lane never waits for it.
+type session struct {
+	Config
+	outbox *outbox.Queue
+	// enqueue has a reply of some size written into the outbox.
+	enqueue func(size int, fill func(message []byte))
+	end     context.CancelCauseFunc
+
+	// buffered is charged with the replies that are not yet sent, and a large message that is coming in.
+	buffered quota.Reservation
+	// queued counts the bytes that have gone into the outbox, and is under its lock.
+	queued int
+	// waitUntil, unless nil, is when the session may be read again.
+	waitUntil atomic.Pointer[time.Time]
+	// slowUntil, unless nil, is for how long it is read a few requests at a time. A cost that a shard finds
+	// is known late, and at full speed thousands more of the same would be on their way by then.
+	slowUntil  atomic.Pointer[time.Time]
+	slowlyRead int // its reader's
+	// gone cancels its requests, and drops their replies.
+	gone atomic.Bool
+
+	mu   sync.Mutex
+	open map[uint64]*request // by id; of several with one id, the last
+	// A gateway's large replies are charged to their own accounts instead, or one of them could fill its outbox.
+	unsent  []unsentReply // oldest first
+	written int
+}
+
+type unsentReply struct {
+	// end is what written is once the reply has been.
+	end, size int
+	memory    *quota.Reservation
+}
+
+// request is one that the host has.
+type request struct {
+	session     *session
+	id          uint64
+	size        int
+	write, full bool
+	account     quota.Account
+	memory      quota.Reservation
+	timer       metrics.Timer
+	cancelled   atomic.Bool
+}
+
+func newSession(cfg Config, out *outbox.Queue, enqueue func(int, func([]byte)), end context.CancelCauseFunc) *session {
+	return &session{Config: cfg, outbox: out, enqueue: enqueue, end: end, buffered: cfg.Memory.For(cfg.Account), open: map[uint64]*request{}}
+}
+
+// leave frees all that the session holds. Its requests go at their shards' next tick.
+func (s *session) leave() {
+	s.gone.Store(true)
+	s.outbox.Discard()
+	s.buffered.Release()
+	s.releaseUnsent(0)
+}
+
+// noteWritten takes word that more of the outbox is with the kernel.
+func (s *session) noteWritten(bytes int) {
+	if s.Gateway {
+		bytes -= s.releaseUnsent(bytes)
+	}
+	s.buffered.Shrink(bytes)
+}
+
+// releaseUnsent returns the size of the large replies that are now written. Once the session has gone, that is all of them.
+func (s *session) releaseUnsent(written int) (released int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.written += written
+	for len(s.unsent) > 0 && (s.unsent[0].end <= s.written || s.gone.Load()) {
+		released += s.unsent[0].size
+		s.unsent[0].memory.Release()
+		s.unsent = s.unsent[1:]
+	}
+	return released
+}
+
+// receive takes a serialized request, and keeps it: shards point into it. It returns an error if that is malformed.
+func (s *session) receive(message []byte) error {
+	fields := 0
+	if len(message) > uncountedBytes {
+		fields = grpcutil.CountFields(message, nativeRequest, limits.MaxFields)
+	}
+	if err := limits.CheckSize(len(message), fields); err != nil {
+		s.turnAway(idOf(message), len(message), err)
+		return nil
+	}
+	native := &api.NativeRequest{}
+	if err := native.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	s.submit(native, len(message), fields)
+	return nil
+}
+
+// idOf returns the id of a request that is not decoded, if that is its first field, as every encoder makes it.
+func idOf(message []byte) uint64 {
+	const idTag = 1<<3 | byte(protowire.VarintType)
+	if len(message) == 0 || message[0] != idTag {
+		return 0
+	}
+	id, _ := protowire.ConsumeVarint(message[1:])
+	return id
+}
+
+func (s *session) submit(native *api.NativeRequest, size, fields int) {
+	req, err := wire.FromNative(native)
+	if req != nil {
+		// This is asked anew each time, so that a revoked key is refused before its connections are closed.
+		err = s.Caller.CheckNative(s.Host.View(), native)
+		if err != nil {
+			err = s.Refuse(err)
+		}
+	}
+	switch {
+	case err != nil:
+		s.turnAway(native.Id, size, err)
+	case req != nil:
+		s.start(native, req, size, fields)
+	case native.Cancel:
+		s.cancel(native.Id)
+		s.charge(limits.PingCost(size))
+	default:
+		_ = s.put(&api.NativeReply{Id: native.Id}, 0)
+		s.charge(limits.PingCost(size))
+	}
+}
+
+func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
+	r := &request{session: s, id: native.Id, size: size, write: native.Write != nil, full: native.Query.GetFull(), account: s.Account}
+	if s.Gateway {
+		r.account = quota.Account(native.Account)
+	}
+	req.Account, r.memory = uint64(r.account), s.Memory.For(r.account)
+	if !r.memory.Grow(limits.AtShard(size, fields)) {
+		s.turnAway(r.id, size, limits.NoMemory())
+		return
+	}
+	s.mu.Lock()
+	s.open[r.id] = r
+	s.mu.Unlock()
+	r.timer = s.Requests.Start(req)
+	s.Host.Submit(native.Shard, req, r.abandoned, r.respond)
+}
+
+func (s *session) cancel(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.open[id]; r != nil {
+		r.cancelled.Store(true)
+	}
+}
+
+func (r *request) abandoned() bool { return r.cancelled.Load() || r.session.gone.Load() }
+
+func (r *request) respond(reply *wire.Reply) {
+	s := r.session
+	s.mu.Lock()
+	if s.open[r.id] == r {
+		delete(s.open, r.id)
+	}
+	s.mu.Unlock()
+	r.memory.Release()
+	outcome := limits.Outcome{Size: r.size, Write: r.write, Full: r.full, Page: reply.GetQuery(), Err: reply.Error}
+	waits := s.charge(s.Throttle.CostOf(r.account, outcome))
+	if waits {
+		s.slowUntil.Store(new(time.Now().Add(limits.MaxDebt)))
+	}
+	r.timer.Stop(s.put(reply.Native(r.id), r.account))
+}
+
+// turnAway refuses a request that no shard has seen.
+func (s *session) turnAway(id uint64, size int, err *api.Error) {
+	_ = s.put(&api.NativeReply{Id: id, Error: err}, 0)
+	s.charge(limits.RefusalCost(size))
+}
+
+// charge reports whether a cost has made the session wait.
+func (s *session) charge(cost time.Duration) bool {
+	if cost == 0 || s.Gateway {
+		return false
+	}
+	now := time.Now()
+	wait := s.Throttle.Charge(s.Account, cost, now)
+	if wait > 0 {
+		s.waitUntil.Store(new(now.Add(wait)))
+	}
+	return wait > 0
+}
+
+// takeWait precedes the reading of each request, and returns how long the session must now go unread.
+func (s *session) takeWait() time.Duration {
+	if s.waitUntil.Load() != nil {
+		return time.Until(*s.waitUntil.Swap(nil))
+	}
+	until := s.slowUntil.Load()
+	if until == nil {
+		return 0
+	}
+	if time.Now().After(*until) {
+		s.slowUntil.CompareAndSwap(until, nil)
+	}
+	s.slowlyRead++
+	if s.slowlyRead%slowRequests == 0 {
+		return slowPause
+	}
+	return 0
+}
+
+// put serializes a reply straight into the next batch, and returns the error that the client is told.
+func (s *session) put(reply *api.NativeReply, account quota.Account) *api.Error {
+	if s.gone.Load() {
+		return reply.Error
+	}
+	size := reply.SizeVT()
+	queued := framed.Size(size)
+	var own *quota.Reservation
+	if size > smallReplyBytes && reply.Write == nil && reply.Error == nil {
+		if s.Gateway && size > backlogBytes {
+			own = new(s.Memory.For(account))
+		}
+		if !cmp.Or(own, &s.buffered).Grow(queued) {
+			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, account)
+		}
+	} else if !s.buffered.Overdraw(queued) && s.outbox.Bytes() > backlogBytes {
+		// The replies are freed at once, since their sender may be stuck.
+		s.end(api.Errorf(api.Error_UNAVAILABLE, "the client does not read its replies"))
+		s.leave()
+		return reply.Error
+	}
+	s.enqueue(size, func(message []byte) {
+		_, _ = reply.MarshalToSizedBufferVT(message) // It cannot fail.
+		s.queued += queued
+		if own != nil {
+			s.holdUntilWritten(own, queued)
+		}
+	})
+	return reply.Error
+}
+
+func (s *session) holdUntilWritten(memory *quota.Reservation, size int) {
+	s.mu.Lock()
+	s.unsent = append(s.unsent, unsentReply{s.queued, size, memory})
+	s.mu.Unlock()
+	s.releaseUnsent(0) // The session may have left meanwhile.
+}

@@ -1,0 +1,72 @@
+package native
+
+import (
+	"bytes"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// heldHost keeps requests until the test answers them.
+type heldHost struct{ held []func(*wire.Reply) }
+
+func (*heldHost) View() *topology.View { return &topology.View{} }
+
+func (h *heldHost) Submit(_ uint32, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
+	h.held = append(h.held, respond)
+}
+
+func testSession(host Host, enqueue func(size int, fill func([]byte))) *session {
+	cfg := Config{Host: host, Requests: metrics.NewRequests(), Throttle: &limits.Throttle{}, Caller: auth.Caller{Trusted: true}}
+	return newSession(cfg, outbox.New(), enqueue, nil)
+}
+
+func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
+	for _, conditions := range []int{limits.MaxFields, 1 << 20, 4_000_000} {
+		// Every two bytes of this query would be decoded into a struct.
+		query := bytes.Repeat([]byte{10<<3 | 2, 0}, conditions)
+		message := protowire.AppendBytes([]byte{1 << 3, 77, 2 << 3, 2, 8<<3 | 2}, query)
+		var reply api.NativeReply
+		s := testSession(nil, func(size int, fill func([]byte)) {
+			data := make([]byte, size)
+			fill(data)
+			_ = reply.UnmarshalVTUnsafe(data)
+		})
+		var err error
+		allocations := testing.AllocsPerRun(1, func() { err = s.receive(message) })
+		if err != nil || reply.Id != 77 || reply.Error.GetCode() != api.Error_INVALID || allocations > 100 {
+			t.Errorf("%d conditions: %v, %v, after %v allocations", conditions, err, &reply, allocations)
+		}
+	}
+}
+
+func FuzzNativeRequest(f *testing.F) {
+	for _, req := range []*api.NativeRequest{{}, {Shard: 2, Get: &api.GetRequest{Table: "t"}}, {Shard: 2, Query: &api.QueryRequest{Tokens: []string{"x"}}}} {
+		message, _ := req.MarshalVT()
+		f.Add(message)
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		req, host := &api.NativeRequest{}, &heldHost{}
+		if req.UnmarshalVTUnsafe(message) != nil || req.Cancel {
+			return
+		}
+		replies := 0
+		if err := testSession(host, func(int, func([]byte)) { replies++ }).receive(message); err != nil {
+			t.Fatal(err)
+		}
+		for _, respond := range host.held {
+			respond(&wire.Reply{})
+		}
+		if replies != 1 {
+			t.Errorf("%v got %d replies", req, replies)
+		}
+	})
+}

@@ -1,0 +1,265 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+)
+
+const (
+	// MaxRequestBytes keeps one request from breaking the connection that all share.
+	MaxRequestBytes = 2 << 20
+	// MaxDuration keeps every try of a write well within the ten minutes for
+	// which a shard can always answer it. Safety does not rest on that.
+	MaxDuration = 3 * time.Minute
+	// maxMargin is how much sooner than the caller a shard gives up, so that its
+	// reason arrives in time, also from a busy node. A short call spares a fifth.
+	maxMargin = 500 * time.Millisecond
+)
+
+// A locator finds a request's shard by a copy of the catalog.
+type locator func(*topology.View) (target, error)
+
+type target struct {
+	shard uint32
+	// anyReplica says that a follower may be able to answer.
+	anyReplica bool
+	// pick, unless 0, picks the replica that is asked first.
+	pick uint16
+}
+
+// event tells a call of the end of one of its tries: a reply, or the loss of its connection.
+// Every try has one, unless it is withdrawn. An event with no node only wakes the call.
+type event struct {
+	node  uint32
+	id    uint64
+	reply *api.NativeReply
+	lost  *api.Error
+	// With lost: the node may have received the try.
+	received bool
+}
+
+// inbox is where a call hears of its tries. Nobody waits at one: it has room for the
+// end of every try that is out, for as many that were withdrawn too late, and for a nudge.
+type inbox chan event
+
+func (in inbox) nudge() {
+	if len(in) == 0 {
+		in <- event{}
+	}
+}
+
+// call is the router.Request of one request. Its caller's goroutine sleeps at the inbox, and takes
+// what comes there to the router. It sets no timer: whatever else moves the call is the router's doing.
+type call struct {
+	// events outlives the call, in the pool.
+	events inbox
+
+	owner *Dispatcher
+	// These are for the caller's goroutine alone.
+	view               *topology.View
+	target             target
+	lastSend, deadline time.Time
+	// stripe is nil until the call has first been given to a router.
+	stripe *stripe
+
+	// While a router has the call, these are under its stripe's lock.
+	routed     router.Call
+	request    api.NativeRequest
+	reply      *api.NativeReply
+	err        *api.Error
+	done       bool
+	localTries uint64
+	// abandoned says that a try was withdrawn. Its event may be on its way, so the call is not used again.
+	abandoned bool
+	// cancelled says that the caller has hung up.
+	cancelled atomic.Bool
+}
+
+var idleCalls = sync.Pool{New: func() any { return &call{events: make(inbox, 2*router.MaxTries+1)} }}
+
+// newCall returns a call whose request the caller fills in before it calls do.
+func (d *Dispatcher) newCall() *call {
+	k := idleCalls.Get().(*call)
+	k.owner = d
+	return k
+}
+
+// do returns the call's answer. The call must not be used again.
+func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error) {
+	defer k.release()
+	now := time.Now()
+	timeout := min(k.owner.Deadline(ctx, now).Sub(now), MaxDuration)
+	k.deadline = now.Add(timeout)
+	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
+	k.request.Account = uint64(quota.FromContext(ctx))
+	retry := k.request.Write.GetRetry()
+
+	found, err := k.locate(ctx, locate)
+	switch {
+	case err == nil:
+		err = k.run(ctx, locate, found)
+	case retry && err.Code != api.Error_INVALID:
+		// No try was sent. But only a request that is bad in itself was just as bad in the caller's earlier tries.
+		err = err.InDoubt()
+	}
+	if err != nil {
+		return nil, WithCause(ctx, err)
+	}
+	return k.reply, nil
+}
+
+func (k *call) release() {
+	if !k.abandoned && len(k.events) == 0 {
+		*k = call{events: k.events}
+		idleCalls.Put(k)
+	}
+}
+
+// locate finds the call's shard by the newest copy of the catalog.
+func (k *call) locate(ctx context.Context, locate locator) (found target, _ *api.Error) {
+	if k.stripe == nil && k.request.SizeVT() > MaxRequestBytes {
+		return found, api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", k.request.SizeVT())
+	}
+	refusal := k.owner.resolve(ctx, k.lastSend, func(view *topology.View) (err error) {
+		k.view = view
+		found, err = locate(view)
+		if err == nil && view.Shard(found.shard) == nil {
+			return api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
+		}
+		return err
+	})
+	return found, refusal
+}
+
+// run returns once the call has ended.
+func (k *call) run(ctx context.Context, locate locator, first target) *api.Error {
+	for done := k.start(ctx, first, k.request.Write.GetRetry()); !done; {
+		if k.view != k.owner.View() {
+			done = k.relocate(ctx, locate)
+			continue
+		}
+		select {
+		case e := <-k.events:
+			done = k.take(e)
+		case <-ctx.Done():
+			done = k.giveUp(ctx)
+		}
+	}
+	return k.err
+}
+
+// start gives the call to its shard's router. Like the other steps, it reports whether the call has ended.
+func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
+	k.target, k.stripe, k.done = to, k.owner.stripeOf(to.shard), false
+	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
+	k.routed = router.Call{
+		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
+		Write: k.request.Write != nil, RequestID: k.request.Write.GetRequestId(), Retry: retry,
+	}
+	if to.pick != 0 {
+		if members := k.view.Shard(to.shard).Members; len(members) > 0 {
+			k.routed.First = members[int(to.pick)%len(members)].Node
+		}
+	}
+	expired := ctx.Err() != nil
+	now := k.stripe.lock(k)
+	defer k.stripe.unlock(now)
+	if !expired && !k.stripe.closed {
+		k.routed.Timeout = k.deadline.Sub(k.owner.epoch) - now
+	}
+	// Without any time, the router sends nothing, and words the error as a retry's must be.
+	k.stripe.router.Start(&k.routed, now)
+	if k.stripe.closed && !retry {
+		k.err = Closed()
+	}
+	return k.done
+}
+
+// take gives the router the end of a try, unless that has been withdrawn.
+func (k *call) take(e event) (done bool) {
+	now := k.stripe.lock(k)
+	defer k.stripe.unlock(now)
+	tries := k.routed.Tries()
+	at := slices.IndexFunc(tries, func(t router.Try) bool { return t.Hop() == e.node && t.ID == e.id })
+	switch {
+	case at < 0:
+	case e.lost != nil:
+		k.stripe.router.Lost(&k.routed, tries[at], e.lost, e.received, now)
+	default:
+		k.reply = e.reply
+		answer := router.Answer{Node: tries[at].Node, Via: tries[at].Via, Err: e.reply.Error, Follower: k.target.anyReplica}
+		k.stripe.router.Answered(&k.routed, answer, now)
+	}
+	return k.done
+}
+
+// giveUp ends the call when its context has. Tries that merely ran out of time end soon enough by themselves, and are not cancelled.
+func (k *call) giveUp(ctx context.Context) (done bool) {
+	cancelled := errors.Is(ctx.Err(), context.Canceled)
+	defer k.stripe.unlock(k.stripe.lock(k))
+	k.cancelled.Store(cancelled)
+	k.stripe.router.Abort(&k.routed, k.routed.TimedOut())
+	return true
+}
+
+// relocate follows a change in the copy of the catalog. A table or an index that was made again has other shards.
+func (k *call) relocate(ctx context.Context, locate locator) (done bool) {
+	found, refusal := k.locate(ctx, locate)
+	now := k.stripe.lock(k)
+	k.request.CatalogVersion = k.view.Version
+	moved := refusal == nil && found != k.target && !k.done
+	again := moved && !k.routed.InDoubt()
+	if moved {
+		refusal = api.Errorf(api.Error_UNAVAILABLE, "the table was dropped and created again")
+	}
+	if refusal != nil {
+		k.stripe.router.Abort(&k.routed, refusal)
+	}
+	done = k.done
+	k.stripe.unlock(now)
+	if again {
+		return k.start(ctx, found, false)
+	}
+	return done
+}
+
+func (k *call) Send(t router.Try) (uint64, *api.Error) {
+	k.request.TimeoutMs, k.request.NextHop = uint32(t.Timeout.Milliseconds())+1, 0
+	if t.Via != 0 {
+		k.request.NextHop = t.Node
+	}
+	if write := k.request.Write; write != nil {
+		write.Retry = t.Retry
+	}
+	if k.owner.isLocal(t.Hop()) {
+		return k.submit(t.Hop()), nil
+	}
+	link := k.owner.link(t.Hop())
+	k.stripe.flushLater(link)
+	return link.send(&k.request, k.events)
+}
+
+func (k *call) Withdraw(t router.Try) {
+	k.abandoned = true
+	if !k.owner.isLocal(t.Hop()) {
+		link := k.owner.link(t.Hop())
+		k.stripe.flushLater(link)
+		link.withdraw(t.ID, k.cancelled.Load())
+	}
+}
+
+func (k *call) Done(err *api.Error) {
+	k.done, k.err = true, err
+	if k.stripe.active != k {
+		k.events.nudge()
+	}
+}

@@ -1,0 +1,145 @@
+// Package dispatch takes reads and writes of records to their shards, on the callers' goroutines.
+// It is the data path of the Go client, and of the gateway through which HTTP and gRPC calls enter.
+//
+// It owns a copy of the catalog, by which it finds a request's shard, and a connection in the native
+// protocol to each node. Where and when to send is left to package router, which it drives.
+//
+//	records.go, scan.go  the calls, and the shard of each
+//	catalog.go           the copy of the catalog
+//	call.go              one call, on its caller's goroutine
+//	stripe.go            a router, with its lock and its timer
+//	link.go              the connection to a node, and whether that is alive
+//	local.go             the way to the process's own node
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/stopper"
+)
+
+const (
+	// DefaultTimeout bounds a call whose context has no deadline.
+	DefaultTimeout = 5 * time.Second
+	defaultSilence = 30 * time.Millisecond
+	// MaxReplyBytes bounds what a node may send in one message.
+	MaxReplyBytes = 1 << 30
+)
+
+// Config says how to reach a cluster. The first four fields are as in the Go client's.
+type Config struct {
+	Timeout, Silence time.Duration
+	TLS              *tls.Config
+	APIKey           string
+	// Dial makes every connection. It must return a *net.TCPConn.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// ReadCatalog returns a view that has every change made before it was called. It is given the one to build on.
+	ReadCatalog func(ctx context.Context, have *topology.View) (*topology.View, error)
+	// Local, unless nil, is the node that this process runs. The dispatcher is then a gateway, whose calls are on others' accounts.
+	Local Local
+}
+
+// Dispatcher is safe for concurrent use.
+type Dispatcher struct {
+	config  Config
+	crew    *stopper.Crew
+	epoch   time.Time
+	catalog catalog
+	stripes [stripes]stripe
+
+	links   registry[*link]         // by node
+	indexes registry[*schema.Index] // by build
+	relays  relays
+}
+
+// New returns a dispatcher with an empty copy of the catalog. It contacts nobody.
+func New(config Config) *Dispatcher {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.Silence = cmp.Or(config.Silence, defaultSilence)
+	d := &Dispatcher{config: config, crew: stopper.New(), epoch: time.Now()}
+	d.catalog.view.Store(&topology.View{})
+	for i := range d.stripes {
+		d.stripes[i].init(d)
+	}
+	return d
+}
+
+// Close ends the calls in progress and closes all connections.
+func (d *Dispatcher) Close() {
+	for i := range d.stripes {
+		d.stripes[i].close()
+	}
+	d.crew.Stop()
+}
+
+// Deadline returns when a call that begins now must end.
+func (d *Dispatcher) Deadline(ctx context.Context, now time.Time) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		return deadline
+	}
+	return now.Add(d.config.Timeout)
+}
+
+// Closed returns the error of a call that comes after Close.
+func Closed() *api.Error { return api.Errorf(api.Error_UNAVAILABLE, "the client is closed") }
+
+// WithCause lets errors.Is tell a call that its caller cancelled.
+func WithCause(ctx context.Context, err *api.Error) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return fmt.Errorf("%w (%w)", err, context.Canceled)
+	}
+	return err
+}
+
+// asError returns the *api.Error that err is, or makes it an UNAVAILABLE one.
+func asError(err error) *api.Error {
+	if e, ok := errors.AsType[*api.Error](err); ok {
+		return e
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "%v", err)
+}
+
+// registry holds what is kept for each of the catalog's objects of one kind.
+type registry[T any] struct {
+	mu    sync.RWMutex
+	items map[uint32]T
+}
+
+func (r *registry[T]) get(id uint32, create func() T) T {
+	r.mu.RLock()
+	item, ok := r.items[id]
+	r.mu.RUnlock()
+	if ok {
+		return item
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if item, ok = r.items[id]; !ok {
+		if r.items == nil {
+			r.items = map[uint32]T{}
+		}
+		item = create()
+		r.items[id] = item
+	}
+	return item
+}
+
+func (r *registry[T]) retain(keep func(id uint32) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id := range r.items {
+		if !keep(id) {
+			delete(r.items, id)
+		}
+	}
+}

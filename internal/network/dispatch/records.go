@@ -1,0 +1,89 @@
+package dispatch
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// Write puts, updates or deletes a record. Without a request id, it draws one.
+func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	// The call sets Retry, so it needs a request of its own.
+	own := &api.WriteRequest{
+		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove,
+		RequestId: req.RequestId, Retry: req.Retry,
+		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, ReturnRecord: req.ReturnRecord,
+	}
+	if len(own.RequestId) == 0 {
+		own.RequestId = NewRequestID()
+	}
+	k := d.newCall()
+	k.request.Write = own
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		table, err := tableNamed(view, req.Table)
+		if err != nil {
+			return target{}, err
+		}
+		key, err := schema.WriteKey(table, req)
+		return recordShard(table, key), err
+	})
+	return reply.GetWrite(), err
+}
+
+// Get reads a record by its key. It reflects every write acknowledged before it.
+func (d *Dispatcher) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
+	k := d.newCall()
+	k.request.Get = req
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		table, err := tableNamed(view, req.Table)
+		if err != nil {
+			return target{}, err
+		}
+		key, err := schema.ExactKey(table, req.Key)
+		return recordShard(table, key), err
+	})
+	return reply.GetGet(), err
+}
+
+// Query reads one page from an index.
+func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	k := d.newCall()
+	k.request.Query = req
+	var id uint64 // of the value in its index
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		index, compiled, err := d.readyIndex(view, req.Table, req.Index)
+		if err != nil {
+			return target{}, err
+		}
+		value, err := compiled.Value(req.Match)
+		bucket := 0
+		id = schema.Hash(value) + uint64(index.Build)
+		if len(req.Tokens) == 0 && !index.Definition.Unique {
+			bucket = d.relays.draw(id)
+		}
+		found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
+		if index.Definition.Unique && view.Size() > len(index.Ranges) {
+			// Most nodes lead none of this index, so its followers take their share. By
+			// the value, so that each caches a third; the hash's high bits chose the shard.
+			found.pick = uint16(id) | 1<<15
+		}
+		return found, err
+	})
+	if err == nil || asError(err).Code != api.Error_OVERLOADED {
+		d.relays.note(id, reply.GetQuery().GetRelays())
+	}
+	return reply.GetQuery(), err
+}
+
+func recordShard(table *api.Table, key []byte) target {
+	return target{shard: schema.RecordShard(table, key)}
+}
+
+// NewRequestID returns a timestamped id for a write.
+func NewRequestID() []byte {
+	return schema.TimestampedID(uint64(time.Now().UnixMicro()), rand.Uint64())
+}

@@ -1,0 +1,132 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+)
+
+// The shards are dealt out to 1<<stripeBits routers, so that calls seldom wait for each other's lock.
+const (
+	stripeBits = 5
+	stripes    = 1 << stripeBits
+)
+
+// stripe runs one router. Whoever has an event for it takes its lock: a call's own goroutine as a rule,
+// and otherwise its timer or a link. A link's lock may be taken under a stripe's, and never the other way round.
+type stripe struct {
+	owner *Dispatcher
+
+	mu     sync.Mutex
+	router *router.Router
+	closed bool
+	timer  *time.Timer
+	// timerAt is when the timer fires, or router.Never.
+	timerAt time.Duration
+	// unflushed holds the links that have been given requests under the lock.
+	unflushed []*link
+	// active is the call whose own goroutine holds the lock, and so need not be woken.
+	active *call
+
+	_ [64]byte // keeps neighbouring locks out of one cache line
+}
+
+func (s *stripe) init(d *Dispatcher) {
+	s.owner, s.timerAt = d, router.Never
+	s.router = router.New(router.ClientPolicy, cluster{d}, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	s.timer = time.AfterFunc(router.Never, s.tick)
+}
+
+// stripeOf hashes the id, since placement deals out consecutive ids in rounds.
+func (d *Dispatcher) stripeOf(shard uint32) *stripe {
+	return &d.stripes[shard*0x9E3779B1>>(32-stripeBits)]
+}
+
+// lock begins an event, and returns its time. The time is read under the lock, so it never goes back.
+func (s *stripe) lock(active *call) (now time.Duration) {
+	s.mu.Lock()
+	s.active = active
+	return time.Since(s.owner.epoch)
+}
+
+// unlock ends an event. The timer is only ever moved forward here, so calls that go well set it a few times a
+// second between them. The sockets are written after the lock is released.
+func (s *stripe) unlock(now time.Duration) {
+	if next := s.router.Next(); next < s.timerAt {
+		s.timerAt = next
+		s.timer.Reset(next - now)
+	}
+	links := append(make([]*link, 0, router.MaxTries), s.unflushed...)
+	s.unflushed, s.active = s.unflushed[:0], nil
+	s.mu.Unlock()
+	for _, l := range links {
+		l.flush()
+	}
+}
+
+func (s *stripe) flushLater(l *link) {
+	if !slices.Contains(s.unflushed, l) {
+		s.unflushed = append(s.unflushed, l)
+	}
+}
+
+func (s *stripe) tick() {
+	now := s.lock(nil)
+	defer s.unlock(now)
+	s.timerAt = router.Never
+	s.router.Tick(now)
+}
+
+func (s *stripe) close() {
+	defer s.unlock(s.lock(nil))
+	s.closed = true
+	for _, c := range s.router.Calls() {
+		s.router.Abort(c, Closed())
+	}
+	s.timer.Stop()
+}
+
+// suspected tells every router that a node has fallen silent.
+func (d *Dispatcher) suspected(node uint32) {
+	for i := range d.stripes {
+		s := &d.stripes[i]
+		now := s.lock(nil)
+		s.router.HealthChanged(node, now)
+		s.unlock(now)
+	}
+}
+
+// wakeAll has every open call look at the copy of the catalog again.
+func (d *Dispatcher) wakeAll() {
+	for i := range d.stripes {
+		s := &d.stripes[i]
+		now := s.lock(nil)
+		for _, c := range s.router.Calls() {
+			c.Request.(*call).events.nudge()
+		}
+		s.unlock(now)
+	}
+}
+
+// cluster is the router.Cluster of all stripes.
+type cluster struct{ *Dispatcher }
+
+func (c cluster) View() *topology.View { return c.catalog.view.Load() }
+
+func (c cluster) Health(node uint32) router.Health {
+	switch {
+	case c.isLocal(node):
+		return router.Up
+	case c.View().Node(node) == nil:
+		return router.Down
+	case c.link(node).suspect.Load():
+		return router.Suspect
+	}
+	return router.Up
+}
+
+func (c cluster) RefreshView() { c.refreshSoon() }

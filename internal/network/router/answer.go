@@ -1,0 +1,177 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+)
+
+// A write is in doubt while any of its tries may have taken effect, or yet may: one that is still out, one
+// whose connection broke, one that the shard could not decide, or one that the caller sent earlier. Three rules follow.
+//
+//   - Every further try is marked as a retry, which makes the shard log even a refusal (send, in call.go).
+//   - Only a logged result ends it. Any other refusal speaks of its own try alone, and is told as "outcome unknown" (settles, and Router.end).
+//   - Unless its id is timestamped, that must be a retry's result (needsTombstone).
+
+const (
+	// freeRedirects is how many hints a call follows at once. More mean that replicas name each other, as in a handover.
+	freeRedirects = 3
+	// maxRefusals bounds the retries of a write in doubt that is refused, but not for good.
+	maxRefusals = 3
+	// After so many pauses of a call, or probes of a shard, the view is suspected of being behind.
+	failuresToRefresh = 4
+)
+
+// Answer is a replica's answer to a try.
+type Answer struct {
+	// Node has the replica, and Via, unless 0, forwarded the answer.
+	Node, Via uint32
+	Err       *api.Error
+	// Follower says that it may have come from a replica that does not lead.
+	Follower bool
+}
+
+// Answered takes an answer. Only a Lossy driver may pass one twice, or one to a try that was withdrawn.
+func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
+	r.Heard(a.Node, a.Via, now)
+	rt, try := c.route, c.take(a.Node, a.Via)
+	switch code := a.Err.GetCode(); {
+	case code == api.Error_NOT_LEADER, code == api.Error_SHARD_GONE && r.policy.Persistent:
+		r.redirected(c, try, a)
+	case code == api.Error_SHARD_GONE:
+		r.end(c, a.Err)
+	default:
+		anyReplicaSaysSo := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
+		fromLeader := a.Node == rt.leader || !a.Follower && !anyReplicaSaysSo
+		if r.settles(c, try, a.Err, fromLeader) {
+			r.end(c, a.Err)
+		} else if a.Err != nil && !a.Err.Logged {
+			r.pause(c, a.Err, fromLeader)
+		}
+		if fromLeader {
+			r.confirmLeader(rt, a.Node)
+		}
+	}
+	r.advance(c)
+	r.report()
+}
+
+// Lost says that a try's connection has failed, and whether the try may have been received before that.
+func (r *Router) Lost(c *Call, t Try, cause *api.Error, received bool, now time.Duration) {
+	r.now = now
+	c.take(t.Node, t.Via)
+	c.inDoubt = c.inDoubt || received
+	if cause.Code != api.Error_UNAVAILABLE {
+		r.end(c, cause)
+	} else {
+		r.lost(c, cause, t.Node == c.route.leader && t.Via == r.via(t.Node))
+	}
+	r.advance(c)
+	r.report()
+}
+
+// lost handles a try that will get no answer. If that was its way to the leader, the call waits for news.
+func (r *Router) lost(c *Call, cause *api.Error, wayToLeader bool) {
+	if cause.Code != api.Error_UNAVAILABLE {
+		r.end(c, cause)
+		return
+	}
+	if cause.Message != "" {
+		c.setback = cause
+	}
+	if wayToLeader {
+		c.setParked(true)
+	}
+}
+
+// take removes a try from those that are out. It returns the zero Try if there is none.
+func (c *Call) take(node, via uint32) (t Try) {
+	if i := c.find(node, via); i >= 0 {
+		t = c.tries[i]
+		c.tries = slices.Delete(c.tries, i, i+1)
+	}
+	return t
+}
+
+// settles reports whether an answer other than a redirect ends the call.
+func (r *Router) settles(c *Call, try Try, err *api.Error, fromLeader bool) bool {
+	switch {
+	case err == nil || err.Logged:
+		if !try.Retry && c.needsTombstone() {
+			c.inDoubt = true
+			return false
+		}
+		return true
+	case err.Code == api.Error_OUTCOME_UNKNOWN:
+		c.inDoubt = true
+		return false
+	case err.Code == api.Error_UNAVAILABLE, err.Code == api.Error_OVERLOADED && !fromLeader:
+		return !r.policy.Persistent
+	case c.InDoubt():
+		c.refusals++
+		return c.refusals > maxRefusals
+	case err.Code == api.Error_INDEX_NOT_READY:
+		r.cluster.RefreshView() // The index may have been built anew.
+	}
+	return true
+}
+
+// needsTombstone reports whether a write whose first try has a result must still have a retry answered. Another
+// retry may be held up until that result has expired, and unless its id is timestamped only a tombstone can stop it then.
+func (c *Call) needsTombstone() bool {
+	if !c.InDoubt() {
+		return false
+	}
+	_, timestamped := schema.Timestamp(schema.CanonicalID(c.RequestID))
+	return !timestamped
+}
+
+// pause follows a refusal that may pass. It keeps the call from the leader for a time that grows to at most 200 ms.
+func (r *Router) pause(c *Call, refusal *api.Error, fromLeader bool) {
+	const pausesPerDoubling, maxDoublings = 4, 3
+	if c.Write || refusal.Code != api.Error_OUTCOME_UNKNOWN {
+		c.setback = refusal
+	}
+	if fromLeader {
+		c.pausedUntil = r.now + time.Duration(refusal.RetryAfterMs)*time.Millisecond + r.backoff(min(c.pauses/pausesPerDoubling, maxDoublings))
+	}
+	c.pauses++
+	if c.pauses%failuresToRefresh == 0 {
+		r.cluster.RefreshView()
+	}
+}
+
+// redirected learns from a node that does not lead the shard.
+func (r *Router) redirected(c *Call, try Try, a Answer) {
+	rt, hint := c.route, a.Err.Leader
+	c.setback = cmp.Or(c.setback, a.Err)
+	members := r.cluster.View().Shard(c.Shard).GetMembers()
+	if a.Err.Code == api.Error_SHARD_GONE || hint != 0 && !slices.ContainsFunc(members, func(m *api.Member) bool { return m.Node == hint }) {
+		r.cluster.RefreshView()
+	}
+	if try.toLeader {
+		c.redirects++
+		c.setParked(c.parked || c.redirects > freeRedirects)
+	}
+	if a.Node == rt.leader {
+		rt.leader = 0
+	}
+	if hint == 0 || hint == a.Node {
+		return
+	}
+	// A follower that is slow to notice a failover must not talk us back to the lost node.
+	cacheFails := rt.leader == 0 || r.cluster.Health(rt.leader) >= Suspect
+	news := hint != rt.leader && (cacheFails || r.cluster.Health(hint) < Suspect)
+	if news {
+		rt.leader = hint
+	}
+	if hint == rt.leader && a.Via == 0 {
+		news = r.considerBypass(c, a.Node) || news
+	}
+	if news {
+		r.followHint(rt)
+	}
+}

@@ -1,0 +1,131 @@
+package router
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// A try may be forwarded: it is sent to one node, which passes it on to another, and the answer comes back the
+// same way. The node in the middle decides nothing, and is only a stretch of network that may lose or delay it.
+// There are two reasons to forward.
+//
+// To bypass a broken link. A network can fail between two nodes alone, and a leader that still reaches a follower
+// goes on leading, though some caller cannot reach it. Moving it would only trade that caller for another.
+// So the caller goes by way of the replica that names the leader. journal/detours.md has the numbers.
+//
+// To share frames. Every index shard refreshes every source. In a large cluster each such pair is a pair of nodes, and the
+// frames cost more than the work. So a routine call goes through a batching proxy, one for each group of nodes, which
+// passes on at its next tick all that it has for a node. journal/scale.md has the numbers.
+
+const (
+	// bypassAfter outlasts the silence after which followers give up a leader that is really gone.
+	bypassAfter = 400 * time.Millisecond
+	// A missed node is forgotten if nobody names it for missedFor, and a bypass if it brings no answer for bypassFor.
+	missedFor, bypassFor = time.Second, 10 * time.Second
+
+	// A batched call waits for three ticks: the proxy's twice, and the ReadIndex round's.
+	// After this long it is sent directly, well in time to renew a lease.
+	batchedWithin = 400 * time.Millisecond
+	// A node is called directly once in this long, or twice it. That keeps the
+	// link open for marks and pushes, which should not wait for a new one.
+	linkInterval = 10 * time.Second
+)
+
+type forwarding struct {
+	bypasses map[uint32]bypass // by the node that is out of reach
+	// proxies has a node for each proxy group, chosen by proxiesOf. It is nil in a small cluster.
+	proxies     []uint32
+	proxiesOf   *topology.View
+	linkedUntil map[uint32]time.Duration
+}
+
+// bypass is kept for a node that replicas name as their leader, and that does not answer us.
+type bypass struct {
+	// via is 0 until the node has been missed for long enough.
+	via uint32
+	// since is when the present way to it, direct or by via, was chosen or last brought an answer.
+	since, until time.Duration
+}
+
+// via returns the node by which another is reached, or 0 if that is done directly.
+func (r *Router) via(node uint32) uint32 {
+	if len(r.bypasses) == 0 {
+		return 0
+	}
+	b := r.bypasses[node]
+	if b.via == 0 || r.now >= b.until || r.cluster.Health(b.via) >= Suspect {
+		return 0
+	}
+	return b.via
+}
+
+// reach returns the health of the way to a supposed leader. Nobody watches a bypass from end to end.
+func (r *Router) reach(node uint32) Health {
+	switch {
+	case node == 0:
+		return Down
+	case r.via(node) != 0:
+		return Unwatched
+	}
+	return r.cluster.Health(node)
+}
+
+// considerBypass takes a replica's word that the cached leader still leads. It reports whether calls now go by way of that replica.
+func (r *Router) considerBypass(c *Call, replica uint32) bool {
+	leader := c.route.leader
+	missedSince := r.now
+	switch health, direct := r.cluster.Health(leader), c.find(leader, 0); {
+	case health >= Suspect:
+	case health == Unwatched && direct >= 0:
+		missedSince = c.tries[direct].sentAt
+	case r.via(leader) == 0:
+		return false
+	}
+	b := r.bypasses[leader]
+	if r.now >= b.until {
+		b = bypass{since: missedSince}
+	}
+	b.until = max(b.until, r.now+missedFor)
+	changed := r.now-b.since >= bypassAfter && b.via != replica
+	if changed {
+		b = bypass{via: replica, since: r.now, until: r.now + bypassFor}
+	}
+	r.bypasses[leader] = b
+	return changed
+}
+
+// Heard notes by which way an answer has come. Answered does that too, so this is for an answer whose call has ended.
+func (r *Router) Heard(node, via uint32, now time.Duration) {
+	r.now = now
+	if len(r.bypasses) == 0 {
+		return
+	}
+	switch {
+	case via == 0:
+		delete(r.bypasses, node)
+	case via == r.bypasses[node].via:
+		r.bypasses[node] = bypass{via: via, since: now, until: now + bypassFor}
+	}
+}
+
+// sendBatched sends a call's first try through a batching proxy, if there is one that will do.
+func (r *Router) sendBatched(c *Call) {
+	if view := r.cluster.View(); view != r.proxiesOf {
+		r.proxiesOf, r.proxies = view, view.Proxies(r.policy.ProxyAbove)
+	}
+	leader := c.route.leader
+	if r.proxies == nil || r.now >= r.linkedUntil[leader] || r.via(leader) != 0 || r.reach(leader) >= Suspect {
+		return
+	}
+	proxy := r.proxies[topology.ProxyGroup(leader)]
+	if r.cluster.Health(proxy) < Suspect && r.send(c, Try{Node: leader, Via: proxy, Batch: true, toLeader: true}) == nil {
+		c.slowAt += batchedWithin
+	}
+}
+
+func (r *Router) noteLink(node uint32) {
+	if r.proxies != nil {
+		r.linkedUntil[node] = r.now + linkInterval + time.Duration(r.rand.Int64N(int64(linkInterval)))
+	}
+}

@@ -1,0 +1,207 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// When a leader fails, thousands of calls may be waiting for it. If each asked the other replicas for itself, they
+// would slow the very election that they wait for. So they wait on their shard's route, with no timer but their deadline.
+// Now and then one of them is sent to every replica as a probe. A replica serves it or says who leads, and that releases them all.
+
+const (
+	// Probes for a lost leader are 5 to 25 ms apart for a second or so, which outlasts a failover, and later four times that.
+	probesPerDoubling, maxProbeDoublings = 64, 2
+	// At most so many shards are probed in one tick for being merely slow. When a whole cluster is slow, more would only make it slower.
+	maxSlowProbes = 16
+	// maxCandidates bounds the waiting calls that are looked at to find a probe.
+	maxCandidates = 8
+)
+
+type leaderCache struct {
+	routes map[uint32]*route // by shard
+	// prunedBy is the view by which routes were last pruned.
+	prunedBy *topology.View
+	// searching holds the routes that have had waiting calls since the last tick. None is due before nextProbe.
+	searching []*route
+	nextProbe time.Duration
+	released  []*Call // scratch
+}
+
+// route is what the calls to one shard know together.
+type route struct {
+	// leader is 0 once it has denied that it leads, until another is named.
+	leader uint32
+	// waiting holds the calls that are slow or parked, or whose leader is suspect. Of them all, so many are parked.
+	waiting []*Call
+	parked  int
+
+	searching bool
+	// No probe is sent before probeAt, nor one for a leader that is merely slow before slowProbeAt.
+	probeAt, slowProbeAt time.Duration
+	// probes counts those since a leader last answered.
+	probes int
+}
+
+func (r *Router) routeOf(shard uint32) *route {
+	rt := r.routes[shard]
+	if rt == nil {
+		listed := r.cluster.View().Shard(shard)
+		rt = &route{leader: listed.GetPreferredLeader()}
+		if rt.leader == 0 && len(listed.GetMembers()) > 0 {
+			rt.leader = listed.Members[0].Node
+		}
+		r.routes[shard] = rt
+	}
+	return rt
+}
+
+// pruneRoutes forgets the shards that have left the view. An open call keeps its own route.
+func (r *Router) pruneRoutes() {
+	view := r.cluster.View()
+	if view == r.prunedBy {
+		return
+	}
+	r.prunedBy = view
+	for shard := range r.routes {
+		if view.Shard(shard) == nil {
+			delete(r.routes, shard)
+		}
+	}
+}
+
+func (c *Call) setParked(parked bool) {
+	switch {
+	case parked && !c.parked:
+		c.route.parked++
+	case !parked && c.parked:
+		c.route.parked--
+	}
+	c.parked = parked
+}
+
+func (r *Router) setWaiting(c *Call, waiting bool) {
+	switch rt := c.route; {
+	case waiting && c.waitingAt < 0:
+		c.waitingAt = len(rt.waiting)
+		rt.waiting = append(rt.waiting, c)
+	case !waiting && c.waitingAt >= 0:
+		last := len(rt.waiting) - 1
+		rt.waiting[c.waitingAt] = rt.waiting[last]
+		rt.waiting[c.waitingAt].waitingAt = c.waitingAt
+		rt.waiting[last] = nil
+		rt.waiting, c.waitingAt = rt.waiting[:last], -1
+	}
+}
+
+// followHint sends the waiting calls to a leader that has only been named, but for those that have followed too many hints.
+func (r *Router) followHint(rt *route) {
+	r.release(rt, func(c *Call) {
+		if c.redirects <= freeRedirects {
+			c.setParked(false)
+		}
+	})
+}
+
+// confirmLeader sends the waiting calls to a leader that has answered, whatever its node's health is thought to be.
+func (r *Router) confirmLeader(rt *route, node uint32) {
+	rt.probes = 0
+	if node == rt.leader && rt.parked == 0 {
+		return
+	}
+	rt.leader = node
+	r.release(rt, func(c *Call) {
+		c.redirects = 0
+		c.setParked(false)
+		if r.now >= c.pausedUntil && r.reach(node) == Down {
+			_ = r.sendToLeader(c)
+		}
+	})
+}
+
+func (r *Router) release(rt *route, prepare func(*Call)) {
+	r.released = append(r.released, rt.waiting...)
+	for _, c := range r.released {
+		prepare(c)
+	}
+	for _, c := range r.released {
+		r.advance(c)
+	}
+	clear(r.released)
+	r.released = r.released[:0]
+}
+
+// search keeps a route probed for as long as calls wait on it. A leader that is lost is looked for at once.
+func (r *Router) search(rt *route) {
+	if !rt.searching {
+		rt.searching = true
+		r.searching = append(r.searching, rt)
+	}
+	if r.lacksLeader(rt) && r.now >= rt.probeAt {
+		r.probe(rt)
+	}
+	r.nextProbe = min(r.nextProbe, r.probeDue(rt))
+}
+
+func (r *Router) lacksLeader(rt *route) bool { return rt.parked > 0 || r.reach(rt.leader) >= Suspect }
+
+func (r *Router) probeDue(rt *route) time.Duration {
+	switch {
+	case r.lacksLeader(rt):
+		return rt.probeAt
+	case r.policy.ProbeLive || r.reach(rt.leader) == Unwatched:
+		return rt.slowProbeAt
+	}
+	return Never
+}
+
+// probeAll goes through the routes in random order, so that a shard which stays slow holds up no other.
+func (r *Router) probeAll() {
+	r.searching = slices.DeleteFunc(r.searching, func(rt *route) bool {
+		rt.searching = len(rt.waiting) > 0
+		return !rt.searching
+	})
+	r.rand.Shuffle(len(r.searching), func(i, j int) { r.searching[i], r.searching[j] = r.searching[j], r.searching[i] })
+	r.nextProbe = Never
+	slowProbes := 0
+	for _, rt := range r.searching {
+		switch {
+		case r.now < r.probeDue(rt):
+		case r.lacksLeader(rt):
+			r.probe(rt)
+		case slowProbes < maxSlowProbes:
+			slowProbes++
+			r.probe(rt)
+		default:
+			rt.slowProbeAt = r.now + r.backoff(0)
+		}
+		r.nextProbe = min(r.nextProbe, r.probeDue(rt))
+	}
+}
+
+// probe sends one of the waiting calls to every replica that does not have it. The next probe follows after a
+// pause, and not when this one is answered: a replica may hold it for the length of an election.
+func (r *Router) probe(rt *route) {
+	lacksLeader := r.lacksLeader(rt)
+	rt.probeAt = r.now + r.backoff(min(rt.probes/probesPerDoubling, maxProbeDoublings))
+	rt.slowProbeAt = r.now + r.policy.SlowProbeInterval
+	rt.probes++
+	first := r.rand.IntN(len(rt.waiting))
+	for i := range min(len(rt.waiting), maxCandidates) {
+		c := rt.waiting[(first+i)%len(rt.waiting)]
+		if r.now < c.pausedUntil || r.now >= min(c.lastSend, c.dueAt) || !lacksLeader && r.now < c.slowAt {
+			continue
+		}
+		if c.parked && rt.probes%failuresToRefresh == 0 {
+			r.cluster.RefreshView()
+		}
+		if rt.leader != 0 {
+			_ = r.sendToLeader(c)
+		}
+		r.sendToFollowers(c, MaxTries)
+		r.schedule(c)
+		return
+	}
+}

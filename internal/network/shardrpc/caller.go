@@ -1,0 +1,161 @@
+// Package shardrpc carries calls between shards, in envelopes over the links between nodes.
+//
+// A Caller drives a router on one lane, so that a shard never deals with failovers. In return its requests
+// must be safe to receive more than once. The package also has the side of a node that forwards for others.
+package shardrpc
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// DefaultProxyAbove is the size of cluster up to which frames are shared well enough without batching proxies.
+	DefaultProxyAbove = 64
+	// The other replicas are asked once a node of unknown health has been silent for this long, and then at every tick.
+	slowAfter, slowProbeInterval = 100 * time.Millisecond, 25 * time.Millisecond
+)
+
+// Node is what a Caller needs of its node.
+type Node interface {
+	View() *topology.View
+	Peer(node uint32) liveness.Peer
+	Send(node uint32, e *wire.Envelope)
+}
+
+// Caller holds one lane's open calls. Those who make them bound how many there are.
+type Caller struct {
+	lane   *sched.Lane
+	node   Node
+	router *router.Router
+	open   map[uint64]*call
+	lastID uint64
+	// forwarded holds the clients' tries that this node has passed on, and some that have ended, oldest first.
+	forwarded []*call
+}
+
+// call is the router.Request of one call.
+type call struct {
+	router.Call
+	caller   *Caller
+	envelope *wire.Envelope
+	done     func(*wire.Reply)
+	reply    *wire.Reply // the latest
+	sent     bool
+	check    *check // nil unless the only try so far is that of a read
+	// forwardedUntil is set if this is a client's try, which the router never sees.
+	forwardedUntil time.Duration
+}
+
+// New makes a caller. It uses batching proxies in a cluster of over proxyAbove nodes.
+func New(l *sched.Lane, node Node, proxyAbove int) *Caller {
+	policy := router.Policy{Lossy: true, SlowAfter: slowAfter, SlowProbeInterval: slowProbeInterval, ProxyAbove: proxyAbove}
+	// Ids start at random, so that no reply meant for an earlier process is taken.
+	return &Caller{lane: l, node: node, router: router.New(policy, cluster{node}, l.Rand()), open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8}
+}
+
+// Call is shard.Env's Call, made for the shard `from`.
+func (r *Caller) Call(from, to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	c := r.newCall(from, to, req, timeout, done)
+	// Every call is hedged, since a follower that cannot serve it holds it until the election is over.
+	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Hedge: true, Routine: req.Priority() == wire.Routine}
+	r.router.Start(&c.Call, r.lane.Now())
+}
+
+func (r *Caller) newCall(from, to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) *call {
+	req.TimeoutMs = uint32(max(timeout.Milliseconds(), 1))
+	req.CatalogVersion = max(req.CatalogVersion, r.node.View().Version)
+	r.lastID++
+	c := &call{caller: r, done: done}
+	c.envelope = &wire.Envelope{ToShard: to, FromShard: from, Call: r.lastID, Body: &wire.Envelope_Request{Request: req}}
+	r.open[r.lastID] = c
+	return c
+}
+
+// Receive takes an envelope that answers a call.
+func (r *Caller) Receive(from uint32, e *wire.Envelope) {
+	answer := router.Answer{Node: cmp.Or(e.Origin, from)}
+	if e.Origin != 0 {
+		answer.Via = from
+	}
+	switch c := r.open[e.Call]; {
+	case c == nil:
+		r.router.Heard(answer.Node, answer.Via, r.lane.Now())
+	case e.Leadership != nil:
+		c.leaderAnswered(answer.Node, e.Leadership, e.GetReply())
+	case e.GetReply() == nil:
+		c.followerAnswered(e.GetReadIndex())
+	case c.forwardedUntil != 0:
+		c.finish(e.GetReply())
+	default:
+		c.answered(answer, e.GetReply())
+	}
+}
+
+// HealthChanged says that a node has gone down, or come back.
+func (r *Caller) HealthChanged(node uint32) { r.router.HealthChanged(node, r.lane.Now()) }
+
+// Tick retries and expires calls. The lane sets no timer for them, so that what they send shares the frames of its ticks.
+func (r *Caller) Tick() {
+	r.router.Tick(r.lane.Now())
+	r.expireForwarded()
+}
+
+func (c *call) answered(answer router.Answer, reply *wire.Reply) {
+	c.reply = reply
+	answer.Err, answer.Follower = reply.Error, reply.Follower
+	c.caller.router.Answered(&c.Call, answer, c.caller.lane.Now())
+}
+
+func (c *call) Send(t router.Try) (uint64, *api.Error) {
+	if !c.sent && t.Via == 0 && c.envelope.GetRequest().OnlyReads() {
+		c.askFollowers(t.Node)
+	} else {
+		c.stopChecking()
+	}
+	c.sent = true
+	e := c.envelope
+	if t.Via != 0 {
+		e = withNextHop(e, t.Node, t.Batch)
+	}
+	c.caller.node.Send(t.Hop(), e)
+	return 0, nil
+}
+
+// Withdraw does nothing, since the answer to any copy of the request will do.
+func (*call) Withdraw(router.Try) {}
+
+func (c *call) Done(err *api.Error) {
+	if c.reply == nil || c.reply.Error != err {
+		c.reply = &wire.Reply{Error: err}
+	}
+	c.finish(c.reply)
+}
+
+func (c *call) finish(reply *wire.Reply) {
+	delete(c.caller.open, c.envelope.Call)
+	c.done(reply)
+}
+
+// cluster is the router.Cluster of a lane.
+type cluster struct{ Node }
+
+func (c cluster) Health(node uint32) router.Health {
+	switch peer := c.Peer(node); {
+	case peer.Down:
+		return router.Down
+	case peer.Watched:
+		return router.Up
+	}
+	return router.Unwatched
+}
+
+// RefreshView does nothing, since the node's agent keeps the view current.
+func (cluster) RefreshView() {}

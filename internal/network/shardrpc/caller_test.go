@@ -1,0 +1,147 @@
+package shardrpc
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	shard = 7
+	// These are the router's.
+	resendAfter, bypassAfter, batchedWithin, linkInterval = 700 * time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond, 10 * time.Second
+)
+
+// caller is a node that calls a shard on nodes 1 to 3, of which 1 should lead.
+type caller struct {
+	*Caller
+	t     *testing.T
+	now   time.Duration
+	view  *topology.View
+	peers map[uint32]liveness.Peer
+	asked []uint32
+	id    uint64 // of the last call
+	// last is the last envelope sent, and forwarded the last that had a next hop.
+	last, forwarded *wire.Envelope
+	replies         []*wire.Reply
+}
+
+func newCaller(t *testing.T) *caller {
+	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
+	c := &caller{t: t, peers: map[uint32]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
+	c.Caller = New(sched.NewLoop(c).NewLane(1, nil, nil), c, 3)
+	c.call()
+	c.hasAsked(1)
+	return c
+}
+
+func (c *caller) Now() time.Duration             { return c.now }
+func (c *caller) Wall() time.Time                { return time.Time{} }
+func (c *caller) View() *topology.View           { return c.view }
+func (c *caller) Peer(node uint32) liveness.Peer { return c.peers[node] }
+
+func (c *caller) Send(node uint32, e *wire.Envelope) {
+	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
+	if e.NextHop != 0 {
+		c.forwarded = e
+	}
+}
+
+func (c *caller) call() {
+	c.Call(0, shard, &wire.Request{}, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
+}
+
+func (c *caller) tickAt(now time.Duration) {
+	c.now = now
+	c.Tick()
+}
+
+func (c *caller) repliedBy(node uint32, reply *wire.Reply) {
+	c.Receive(node, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Reply{Reply: reply}})
+}
+
+func (c *caller) refusedBy(node, hint uint32) {
+	c.repliedBy(node, &wire.Reply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}})
+}
+
+func (c *caller) hasAsked(want ...uint32) {
+	c.t.Helper()
+	if !slices.Equal(c.asked, want) {
+		c.t.Fatalf("asked %v, want %v", c.asked, want)
+	}
+	c.asked = nil
+}
+
+func TestAHintIsFollowedAndTheLeaderRemembered(t *testing.T) {
+	c := newCaller(t)
+	c.refusedBy(1, 3)
+	c.hasAsked(3)
+	c.repliedBy(3, &wire.Reply{})
+	c.call()
+	c.hasAsked(3)
+}
+
+func TestAFollowerThatAnswersIsNotTakenForTheLeader(t *testing.T) {
+	c := newCaller(t)
+	c.repliedBy(2, &wire.Reply{Follower: true})
+	c.call()
+	c.hasAsked(1)
+}
+
+func TestReplicasThatPointAtEachOtherAreNotChasedWithoutPause(t *testing.T) {
+	c := newCaller(t)
+	for node := uint32(1); len(c.asked) < 100; node = 3 - node {
+		before := len(c.asked)
+		if c.refusedBy(node, 3-node); len(c.asked) == before {
+			break
+		}
+	}
+	// After three hints comes one probe of all replicas, and then nothing until a pause has passed.
+	c.hasAsked(2, 1, 2, 1, 2, 3)
+	c.tickAt(time.Millisecond)
+	c.hasAsked()
+	c.tickAt(25 * time.Millisecond)
+	if len(c.asked) == 0 {
+		t.Error("the search has stopped")
+	}
+}
+
+func TestCallsLeaveADeadNodeAtOnce(t *testing.T) {
+	c := newCaller(t)
+	c.peers[1] = liveness.Peer{Watched: true, Down: true}
+	c.HealthChanged(1)
+	c.hasAsked(2)
+	c.refusedBy(2, 1)
+	c.hasAsked(1, 2, 3) // a probe
+	c.refusedBy(2, 1)
+	c.hasAsked()
+	c.call()
+	c.hasAsked(2)
+}
+
+func TestOthersAreAskedOnlyIfTheSilentNodesHealthIsUnknown(t *testing.T) {
+	c := newCaller(t)
+	c.tickAt(slowAfter)
+	c.hasAsked(2, 3)
+	c.peers[1] = liveness.Peer{Watched: true}
+	c.tickAt(2 * slowAfter)
+	c.hasAsked()
+	c.tickAt(resendAfter)
+	c.hasAsked(1)
+}
+
+func TestACallEndsOnceAndLeavesNothing(t *testing.T) {
+	c := newCaller(t)
+	c.tickAt(time.Second)
+	c.repliedBy(1, &wire.Reply{})
+	c.tickAt(2 * time.Second)
+	if len(c.replies) != 1 || c.replies[0].Error.GetCode() != api.Error_UNAVAILABLE || len(c.open)+len(c.router.Calls()) > 0 {
+		t.Errorf("replies %v, with %d calls left", c.replies, len(c.open))
+	}
+}

@@ -1,0 +1,35 @@
+package wire
+
+import "github.com/ledgerline/ledgerline/api"
+
+// FromNative returns what a client asks of a shard. For a ping, that is nothing.
+func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
+	req := &Request{CatalogVersion: native.CatalogVersion, TimeoutMs: native.TimeoutMs, NextHop: native.NextHop}
+	ops := 0
+	if native.Write != nil {
+		req.Op, ops = &Request_Write{Write: native.Write}, ops+1
+	}
+	if native.Get != nil {
+		req.Op, ops = &Request_Get{Get: native.Get}, ops+1
+	}
+	if native.Scan != nil {
+		req.Op, ops = &Request_Scan{Scan: native.Scan}, ops+1
+	}
+	if native.Query != nil {
+		req.Op, ops = &Request_Query{Query: native.Query}, ops+1
+	}
+	switch {
+	case ops == 0:
+		return nil, nil
+	case ops > 1:
+		return nil, api.Errorf(api.Error_INVALID, "a request must hold one operation, not %d", ops)
+	case native.Shard <= api.CatalogShard:
+		return nil, api.Errorf(api.Error_INVALID, "shard %d holds no records", native.Shard)
+	}
+	return req, nil
+}
+
+// Native returns a shard's reply as a client gets it.
+func (r *Reply) Native(id uint64) *api.NativeReply {
+	return &api.NativeReply{Id: id, Error: r.Error, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()}
+}

@@ -590,9 +590,11 @@ type Node struct {
 	// would let them bootstrap a cluster. It is 0 for a node that can only join.
 	Founders uint32 `protobuf:"varint,15,opt,name=founders,proto3" json:"founders,omitempty"`
 	// The data formats that its program knew when it was last heard.
-	OldestFormat uint32     `protobuf:"varint,20,opt,name=oldest_format,json=oldestFormat,proto3" json:"oldest_format,omitempty"`
-	NewestFormat uint32     `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
-	State        Node_State `protobuf:"varint,7,opt,name=state,proto3,enum=ledgerline.v1.Node_State" json:"state,omitempty"`
+	OldestFormat uint32 `protobuf:"varint,20,opt,name=oldest_format,json=oldestFormat,proto3" json:"oldest_format,omitempty"`
+	NewestFormat uint32 `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// The run since which it is known to have forgotten nothing, when it was last heard.
+	Incarnation uint64     `protobuf:"fixed64,22,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	State       Node_State `protobuf:"varint,7,opt,name=state,proto3,enum=ledgerline.v1.Node_State" json:"state,omitempty"`
 	// The catalog version at which this object last changed.
 	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -688,6 +690,13 @@ func (x *Node) GetOldestFormat() uint32 {
 func (x *Node) GetNewestFormat() uint32 {
 	if x != nil {
 		return x.NewestFormat
+	}
+	return 0
+}
+
+func (x *Node) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1367,10 +1376,13 @@ type Shard struct {
 	Founders []*Member `protobuf:"bytes,6,rep,name=founders,proto3" json:"founders,omitempty"`
 	// The node that should lead when all is well.
 	PreferredLeader uint32 `protobuf:"varint,7,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
-	// Only for the catalog: one node has bootstrapped this cluster unasked, and no table has
-	// been created yet. That node may have lost its disk, and belong to another cluster.
-	Provisional bool   `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	Version     uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// Only for the catalog: the founders have bootstrapped this cluster unasked, and no table has
+	// been created yet. They may have lost their disks, and belong to another cluster.
+	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Only for the catalog: one number for each time that it has gone on without replicas that were given up.
+	// The upper half counts those replicas, and the lower is random.
+	Eras    []uint64 `protobuf:"fixed64,16,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Version uint64   `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The members that were added, and are not yet known to have caught up.
 	Joining []uint64 `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	// How many replicas it is to have: its table's number. 0 stands for three.
@@ -1465,6 +1477,13 @@ func (x *Shard) GetProvisional() bool {
 	return false
 }
 
+func (x *Shard) GetEras() []uint64 {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
+}
+
 func (x *Shard) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
@@ -1491,10 +1510,10 @@ type Member struct {
 	// Never reused.
 	Replica uint64 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Node    uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	// The node's run when the replica was assigned. Only that run can know that
-	// it has not held the replica before; in any other it must recover.
-	Run     uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
-	Leaving bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The node's incarnation when the replica was assigned. Only that one can know
+	// that the node has not held the replica before; in any other it must recover.
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Leaving     bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// An operator has declared it lost. It is leaving too, and its shard goes on without it.
 	GivenUp       bool `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1545,9 +1564,9 @@ func (x *Member) GetNode() uint32 {
 	return 0
 }
 
-func (x *Member) GetRun() uint64 {
+func (x *Member) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Run
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1601,7 +1620,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
 	"\x05ADMIN\x10\x03\x12\v\n" +
-	"\aMETRICS\x10\x04\"\xfd\x02\n" +
+	"\aMETRICS\x10\x04\"\x9f\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1611,7 +1630,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bfounders\x18\x0f \x01(\rR\bfounders\x12#\n" +
 	"\roldest_format\x18\x14 \x01(\rR\foldestFormat\x12#\n" +
-	"\rnewest_format\x18\x15 \x01(\rR\fnewestFormat\x12/\n" +
+	"\rnewest_format\x18\x15 \x01(\rR\fnewestFormat\x12 \n" +
+	"\vincarnation\x18\x16 \x01(\x06R\vincarnation\x12/\n" +
 	"\x05state\x18\a \x01(\x0e2\x19.ledgerline.v1.Node.StateR\x05state\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\"9\n" +
 	"\x05State\x12\n" +
@@ -1690,7 +1710,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
 	"\vUnindexable\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9d\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb1\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1699,18 +1719,19 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x15.ledgerline.v1.MemberR\amembers\x121\n" +
 	"\bfounders\x18\x06 \x03(\v2\x15.ledgerline.v1.MemberR\bfounders\x12)\n" +
 	"\x10preferred_leader\x18\a \x01(\rR\x0fpreferredLeader\x12 \n" +
-	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x18\n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x12\n" +
+	"\x04eras\x18\x10 \x03(\x06R\x04eras\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x18\n" +
 	"\ajoining\x18\t \x03(\x04R\ajoining\x12\x1a\n" +
 	"\breplicas\x18\x0e \x01(\rR\breplicas\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +
-	"\x05INDEX\x10\x02\"}\n" +
+	"\x05INDEX\x10\x02\"\x8d\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x18\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\bR\agivenUpB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 

@@ -157,6 +157,7 @@ func (m *Node) CloneVT() *Node {
 	r.Founders = m.Founders
 	r.OldestFormat = m.OldestFormat
 	r.NewestFormat = m.NewestFormat
+	r.Incarnation = m.Incarnation
 	r.State = m.State
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -447,6 +448,11 @@ func (m *Shard) CloneVT() *Shard {
 		}
 		r.Founders = tmpContainer
 	}
+	if rhs := m.Eras; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Eras = tmpContainer
+	}
 	if rhs := m.Joining; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -470,7 +476,7 @@ func (m *Member) CloneVT() *Member {
 	r := new(Member)
 	r.Replica = m.Replica
 	r.Node = m.Node
-	r.Run = m.Run
+	r.Incarnation = m.Incarnation
 	r.Leaving = m.Leaving
 	r.GivenUp = m.GivenUp
 	if len(m.unknownFields) > 0 {
@@ -729,6 +735,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.NewestFormat != that.NewestFormat {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1182,6 +1191,15 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if this.Provisional != that.Provisional {
 		return false
 	}
+	if len(this.Eras) != len(that.Eras) {
+		return false
+	}
+	for i, vx := range this.Eras {
+		vy := that.Eras[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1204,7 +1222,7 @@ func (this *Member) EqualVT(that *Member) bool {
 	if this.Node != that.Node {
 		return false
 	}
-	if this.Run != that.Run {
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	if this.Leaving != that.Leaving {
@@ -1559,6 +1577,14 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.NewestFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestFormat))
@@ -2265,6 +2291,17 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Eras) > 0 {
+		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Eras[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Eras)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Provisional {
 		i--
 		if m.Provisional {
@@ -2407,9 +2444,9 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Run != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -2595,6 +2632,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.NewestFormat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestFormat))
+	}
+	if m.Incarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2898,6 +2938,9 @@ func (m *Shard) SizeVT() (n int) {
 	if m.Provisional {
 		n += 2
 	}
+	if len(m.Eras) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Eras)*8)) + len(m.Eras)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2914,7 +2957,7 @@ func (m *Member) SizeVT() (n int) {
 	if m.Node != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
 	}
-	if m.Run != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Leaving {
@@ -4114,6 +4157,16 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5982,6 +6035,58 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 16:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Eras = append(m.Eras, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Eras) == 0 {
+					m.Eras = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Eras = append(m.Eras, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6073,13 +6178,13 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Run = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {

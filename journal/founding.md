@@ -23,8 +23,15 @@ whose only peer now had another cluster, refused to start. Someone attacking fro
 A first version yielded by the node's own copy of the catalog. Our test of halting then failed, in 2 of 36 runs once aimed at it: that copy is saved a moment after a change, so a restarted node could take a cluster with a table for one without. It now asks the catalog first.
 
 Which cluster is older is read from its id, which begins with the time of its bootstrap. A wrong clock can thus leave a second cluster
-that has tables running, or halt a founder of the first; it destroys nothing. What remains without `--join-only`: a founder on an empty disk, no member able to reach it,
-and a client that creates a table there. Those writes are kept, but in a cluster of their own. `status` and the log say so for as long as it could happen.
+that has tables running, or halt a founder of the first; it destroys nothing.
+
+**A note outside the directory.** That left a founder on an empty disk, no member able to reach it, and a client that creates its table there, as applications do when they start.
+A power cut is enough: the founder boots first, with its volume not mounted. The marker is of no use then, since it is lost with the power. So each founder keeps a note on another disk,
+and one note among the founders stops a bootstrap. It does so only if data may outlast their directories: the cluster had other nodes, or the directory is now on another file system.
+Whoever deletes a whole trial cluster can still just start it again. Several founders are now provisional too, as one was.
+
+What remains is founders that are all reinstalled, and that no member can reach. Their command lines, disks and network are then exactly those of a first start, so they must do the same,
+and a first start must let a client create a table. Only `--join-only` closes that, by changing the first start. Those writes are kept, but in a cluster of their own.
 
 The decisions are in `internal/node/bootstrap`, without I/O. 15% of the simulation's schedules grow from one node, as does chaos with an even seed. When they were planted,
 a founder that does not listen was caught by seed 41, and a second cluster that never yields by seed 153.

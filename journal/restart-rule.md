@@ -163,3 +163,21 @@ In a move one leader does everything, and there is one later campaign. The scena
 
 **The simulation** caught six of this rule's seven planted bugs within 71 seeds. It missed `give-up-without-recovery` for four minutes, since its operator gave nodes up only after all faults had ended.
 The model's counterexample became a fault, `giveUpMidMove`, and seed 11 caught it.
+
+## A second attack
+
+Someone who had not written the rule tried nineteen stories on real processes, under load. Seven went wrong (`bugs.md`). Two needed a decision.
+
+**Who may skip recovery for a new replica.** It was the run that the catalog had named, or any store's first run. That was too much and too little: a first run may have hung while its copy held the replica,
+and a process that had merely restarted waited for a partner that it did not need. Both go away if the catalog names the node's *incarnation*. That costs one change of the catalog for each reboot.
+
+**Each side of a partition given up on the other.** The two went on for ever after the network had healed, under one cluster id, and each reported only that the other was down.
+
+| Option | Verdict |
+|---|---|
+| Refuse to give up a majority | It is the only way to recover from a last copy. We refuse only a word that would leave the catalog without a majority anyway. |
+| The higher catalog version wins, as it does when only one side was given up | That is the side that gave up more. Both sides have also handed out the same ids, so the loser's replicas could pass for the winner's. |
+| The loser halts | A supervisor restarts it, and `--join-only` clears a halt. |
+| **The loser sets its stores aside and rejoins** (chosen) | Nothing is deleted, and it is the path that a replaced store already takes. Only a catalog's leader can bring it about, so a dead branch cannot. |
+
+**What cannot be told apart.** A machine that is resumed from a snapshot of its memory is, to itself and to a partner that was cut off meanwhile, a machine that paused. A majority must serve after a pause, so no rule of three replicas can refuse it.

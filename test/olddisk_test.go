@@ -69,10 +69,7 @@ func TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone(t *testing.T) {
 
 		restore()
 		lift()
-		s.Timeout = longEnough
-		if read := s.Get(s.lab.Accounts, written[0]); read.Answered() {
-			t.Errorf("a read without the only node that has the write got %q", read.Failure)
-		}
+		s.expectNoAnswers(written)
 	})
 }
 
@@ -93,12 +90,7 @@ func TestAHungNodeIsFencedByItsCopy(t *testing.T) {
 		s.lab.Cluster.Freeze(third)
 		s.lab.Network.Reset(bystander)
 		s.lab.Revive(forgetful, bystander)
-		s.Timeout = longEnough
-		for _, key := range written[:2] {
-			if read := s.Get(s.lab.Accounts, key); read.Answered() {
-				t.Errorf("a read without the nodes that have the write got %q", read.Failure)
-			}
-		}
+		s.expectNoAnswers(written)
 		s.must(twin.Remove())
 	})
 }
@@ -152,4 +144,18 @@ func (s *stage) mustSettle(req *api.WriteRequest) {
 	if write := s.settle(req); write.Failure != "" {
 		s.Errorf("with two nodes up a write got %q: %s", write.Failure, write.Message)
 	}
+}
+
+// expectNoAnswers reads accounts, all at once, while every node that has them is away.
+func (s *stage) expectNoAnswers(keys []fields) {
+	s.Timeout = longEnough
+	var wg sync.WaitGroup
+	for _, key := range keys {
+		wg.Go(func() {
+			if read := s.Get(s.lab.Accounts, key); read.Answered() {
+				s.Errorf("a read without the nodes that have the write got %q", read.Failure)
+			}
+		})
+	}
+	wg.Wait()
 }

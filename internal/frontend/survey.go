@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,12 +56,42 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if len(req.Nodes) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
 	}
+	if err := a.checkCatalogRemains(ctx, view, lost); err != nil {
+		return nil, err
+	}
 	told := survey(ctx, a.Server, view.Nodes(), func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
 		reply, err := peer.GiveUp(ctx, lost)
 		return reply, err == nil
 	})
 	_, err = a.askCatalog(ctx, giveUpTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
 	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, lost), Recorded: err == nil}, nil
+}
+
+// checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The word cannot be taken back,
+// and this node may be the one that is cut off. Several such words could leave the catalog without a replica when the network heals.
+func (a admin) checkCatalogRemains(ctx context.Context, view *topology.View, lost *wire.Lost) error {
+	var voters []*api.Node
+	s := view.Shard(api.CatalogShard)
+	for _, m := range s.GetMembers() {
+		if !m.GivenUp && !lost.Includes(m) && !slices.Contains(s.Joining, m.Replica) {
+			voters = append(voters, view.Node(m.Node))
+		}
+	}
+	alive := a.inspect(ctx, view.Cluster, voters)
+	if len(alive) > len(voters)/2 {
+		return nil
+	}
+	var silent []string
+	for _, n := range voters {
+		if _, answers := alive[n.Id]; !answers {
+			silent = append(silent, n.Name)
+		}
+	}
+	if len(silent) == 0 {
+		return api.Errorf(api.Error_INVALID, "nothing was done, since no copy of the catalog would be left; bring one of those nodes back")
+	}
+	return api.Errorf(api.Error_INVALID, "nothing was done, since the catalog could not go on without %s either. "+
+		"The node that you asked may be cut off, so ask another. If all those are lost, name them together", strings.Join(silent, " and "))
 }
 
 // addLost adds every store that has had a name and does not answer. Of one that does, it adds the damaged replicas that cannot rejoin.

@@ -57,7 +57,12 @@ func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 }
 
 func (n *node) tryFinding(ctx context.Context, listened time.Duration) (*wire.CatalogReply, error) {
-	n.amendIdentity(func(self *wire.Identity) { self.Initialized = n.dataDir.Initialized() })
+	n.amendIdentity(func(self *wire.Identity) {
+		self.Initialized = n.dataDir.Initialized()
+		if n.StateDir != "" {
+			self.FormerCluster = n.dataDir.FormerCluster(n.StateDir)
+		}
+	})
 	peers := n.identifyPeers(ctx, identifyTimeout, func(a bootstrap.Answer) bool { return a.GetCluster() != 0 })
 	select {
 	case n.caller = <-n.transport.Conflicts():
@@ -84,6 +89,23 @@ func (n *node) join(ctx context.Context, member string) (place *wire.CatalogRepl
 		return err
 	})
 	return place, err
+}
+
+// leaveNote keeps a founder's note current. A provisional cluster gets none, since it may be a mistake itself.
+func (n *node) leaveNote(whole *api.Delta) {
+	self := n.transport.Identity().Node
+	if self.Founders == 0 || n.StateDir == "" {
+		return
+	}
+	view := new(topology.View).Apply(whole)
+	if view.Provisional() {
+		return
+	}
+	if err := n.dataDir.LeaveNote(n.StateDir, view.Outgrew(self)); err != nil {
+		n.noteFailed.Do(func() {
+			n.Log.Warn("this node could not tell a lost disk from a first start; see --state-dir and --join-only", "reason", err)
+		})
+	}
 }
 
 // checkPlace refuses to serve a store that is known to be in the way of an older cluster.
@@ -114,7 +136,7 @@ func (n *node) watchConflicts(ctx context.Context, h *host.Host) error {
 		case now := <-poll.C:
 			if now.After(remindAt) && h.View().Outgrew(self) {
 				remindAt = now.Add(reminderInterval)
-				n.Log.Warn("on an empty disk, and cut off from the others, this command line would bootstrap a second cluster; add --join-only")
+				n.Log.Warn("on a reinstalled machine, and cut off from the others, this command line would bootstrap a second cluster; add --join-only")
 			}
 		case other := <-n.transport.Conflicts():
 			switch judge(ctx, self, h, other.Cluster) {

@@ -20,6 +20,8 @@ type Config struct {
 	Dir  string
 	// RunDir holds the node's marker. The default is marker.DefaultDir.
 	RunDir string
+	// StateDir, unless empty, is where a founder notes which cluster Dir belongs to.
+	StateDir string
 	// FS, unless nil, holds the log and the data in place of the real disk, for tests.
 	FS vfs.FS
 

@@ -64,6 +64,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err := n.dataDir.UseUpInit(); err != nil {
 		return err
 	}
+	n.leaveNote(place.Delta)
 	n.countReplicas(place.Delta)
 	return n.serve(ctx, new(topology.View).Apply(place.Delta), logs, engine)
 }
@@ -202,6 +203,7 @@ func (n *node) countReplicas(whole *api.Delta) {
 }
 
 func (n *node) saveView(whole *api.Delta) {
+	n.leaveNote(whole)
 	n.countReplicas(whole)
 	err := n.dataDir.SaveView(whole)
 	if errors.Is(err, syscall.ENOSPC) {

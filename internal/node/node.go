@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,7 @@ type node struct {
 	// caller is the last member of a cluster that dialled this node while it was blank.
 	caller         *wire.Identity
 	catalogAnswers atomic.Bool
+	noteFailed     sync.Once
 }
 
 // Run runs a node until the context ends, and then stops it in good order.

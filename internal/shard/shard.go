@@ -144,4 +144,6 @@ type AgentEnv interface {
 	Reports() (reports []*wire.Report, replicas int)
 	// Offload runs work that blocks on the disk off the lane, then done on it.
 	Offload(work, done func())
+	// Incarnation is the run since which the node is known to have forgotten nothing.
+	Incarnation() uint64
 }

@@ -37,6 +37,7 @@ type CatalogRequest struct {
 	//	*CatalogRequest_Poke
 	//	*CatalogRequest_News
 	//	*CatalogRequest_GiveUp
+	//	*CatalogRequest_Eras
 	Op            isCatalogRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -160,6 +161,15 @@ func (x *CatalogRequest) GetGiveUp() *Lost {
 	return nil
 }
 
+func (x *CatalogRequest) GetEras() *Eras {
+	if x != nil {
+		if x, ok := x.Op.(*CatalogRequest_Eras); ok {
+			return x.Eras
+		}
+	}
+	return nil
+}
+
 type isCatalogRequest_Op interface {
 	isCatalogRequest_Op()
 }
@@ -205,6 +215,11 @@ type CatalogRequest_GiveUp struct {
 	GiveUp *Lost `protobuf:"bytes,20,opt,name=give_up,json=giveUp,proto3,oneof"`
 }
 
+type CatalogRequest_Eras struct {
+	// Tells the agent of a silent node which eras the catalog has been through.
+	Eras *Eras `protobuf:"bytes,21,opt,name=eras,proto3,oneof"`
+}
+
 func (*CatalogRequest_Join) isCatalogRequest_Op() {}
 
 func (*CatalogRequest_Heartbeat) isCatalogRequest_Op() {}
@@ -223,6 +238,52 @@ func (*CatalogRequest_News) isCatalogRequest_Op() {}
 
 func (*CatalogRequest_GiveUp) isCatalogRequest_Op() {}
 
+func (*CatalogRequest_Eras) isCatalogRequest_Op() {}
+
+type Eras struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Eras          []uint64               `protobuf:"fixed64,1,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eras) Reset() {
+	*x = Eras{}
+	mi := &file_internal_wire_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eras) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eras) ProtoMessage() {}
+
+func (x *Eras) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eras.ProtoReflect.Descriptor instead.
+func (*Eras) Descriptor() ([]byte, []int) {
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Eras) GetEras() []uint64 {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
+}
+
 type CatalogReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Delta *api.Delta             `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
@@ -238,7 +299,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[1]
+	mi := &file_internal_wire_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +311,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[1]
+	mi := &file_internal_wire_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +324,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CatalogReply) GetDelta() *api.Delta {
@@ -321,7 +382,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	mi := &file_internal_wire_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +394,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[2]
+	mi := &file_internal_wire_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +407,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lost) GetCluster() uint64 {
@@ -382,7 +443,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[3]
+	mi := &file_internal_wire_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +455,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[3]
+	mi := &file_internal_wire_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +468,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Join) GetNode() *api.Node {
@@ -425,9 +486,10 @@ func (x *Join) GetRun() uint64 {
 }
 
 type Heartbeat struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Run         uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,25,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Rises by one with each heartbeat of a run.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version of the node's copy of the catalog.
@@ -454,7 +516,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[4]
+	mi := &file_internal_wire_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +528,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[4]
+	mi := &file_internal_wire_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +541,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetNode() uint32 {
@@ -492,6 +554,13 @@ func (x *Heartbeat) GetNode() uint32 {
 func (x *Heartbeat) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -601,7 +670,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[5]
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +682,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[5]
+	mi := &file_internal_wire_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +695,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogChange) GetDelta() *api.Delta {
@@ -670,7 +739,7 @@ type DroppedTable struct {
 
 func (x *DroppedTable) Reset() {
 	*x = DroppedTable{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +751,7 @@ func (x *DroppedTable) String() string {
 func (*DroppedTable) ProtoMessage() {}
 
 func (x *DroppedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[6]
+	mi := &file_internal_wire_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +764,7 @@ func (x *DroppedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTable.ProtoReflect.Descriptor instead.
 func (*DroppedTable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DroppedTable) GetNumber() uint32 {
@@ -735,7 +804,7 @@ type LastIds struct {
 
 func (x *LastIds) Reset() {
 	*x = LastIds{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	mi := &file_internal_wire_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +816,7 @@ func (x *LastIds) String() string {
 func (*LastIds) ProtoMessage() {}
 
 func (x *LastIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[7]
+	mi := &file_internal_wire_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +829,7 @@ func (x *LastIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIds.ProtoReflect.Descriptor instead.
 func (*LastIds) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LastIds) GetNode() uint32 {
@@ -830,7 +899,7 @@ type AlterOutcome struct {
 
 func (x *AlterOutcome) Reset() {
 	*x = AlterOutcome{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[8]
+	mi := &file_internal_wire_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +911,7 @@ func (x *AlterOutcome) String() string {
 func (*AlterOutcome) ProtoMessage() {}
 
 func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[8]
+	mi := &file_internal_wire_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +924,7 @@ func (x *AlterOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterOutcome.ProtoReflect.Descriptor instead.
 func (*AlterOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AlterOutcome) GetRequestId() uint64 {
@@ -915,7 +984,7 @@ type CatalogState struct {
 
 func (x *CatalogState) Reset() {
 	*x = CatalogState{}
-	mi := &file_internal_wire_catalog_proto_msgTypes[9]
+	mi := &file_internal_wire_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +996,7 @@ func (x *CatalogState) String() string {
 func (*CatalogState) ProtoMessage() {}
 
 func (x *CatalogState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_catalog_proto_msgTypes[9]
+	mi := &file_internal_wire_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1009,7 @@ func (x *CatalogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogState.ProtoReflect.Descriptor instead.
 func (*CatalogState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatalogState) GetCluster() uint64 {
@@ -982,7 +1051,7 @@ var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/usedids.proto\"\xd4\x03\n" +
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/usedids.proto\"\x81\x04\n" +
 	"\x0eCatalogRequest\x12+\n" +
 	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
@@ -992,8 +1061,11 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x1c.ledgerline.v1.StatusRequestH\x00R\x06status\x12\x14\n" +
 	"\x04poke\x18\a \x01(\x04H\x00R\x04poke\x12*\n" +
 	"\x04news\x18\b \x01(\v2\x14.ledgerline.v1.DeltaH\x00R\x04news\x120\n" +
-	"\agive_up\x18\x14 \x01(\v2\x15.ledgerline.wire.LostH\x00R\x06giveUpB\x04\n" +
-	"\x02op\"\x8f\x02\n" +
+	"\agive_up\x18\x14 \x01(\v2\x15.ledgerline.wire.LostH\x00R\x06giveUp\x12+\n" +
+	"\x04eras\x18\x15 \x01(\v2\x15.ledgerline.wire.ErasH\x00R\x04erasB\x04\n" +
+	"\x02op\"\x1a\n" +
+	"\x04Eras\x12\x12\n" +
+	"\x04eras\x18\x01 \x03(\x06R\x04eras\"\x8f\x02\n" +
 	"\fCatalogReply\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
@@ -1007,10 +1079,11 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xf5\x03\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\x97\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12 \n" +
+	"\vincarnation\x18\x19 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
 	"\rsaved_version\x18\x14 \x01(\x04R\fsavedVersion\x12\x1a\n" +
@@ -1070,63 +1143,65 @@ func file_internal_wire_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_wire_catalog_proto_rawDescData
 }
 
-var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_catalog_proto_goTypes = []any{
 	(*CatalogRequest)(nil),       // 0: ledgerline.wire.CatalogRequest
-	(*CatalogReply)(nil),         // 1: ledgerline.wire.CatalogReply
-	(*Lost)(nil),                 // 2: ledgerline.wire.Lost
-	(*Join)(nil),                 // 3: ledgerline.wire.Join
-	(*Heartbeat)(nil),            // 4: ledgerline.wire.Heartbeat
-	(*CatalogChange)(nil),        // 5: ledgerline.wire.CatalogChange
-	(*DroppedTable)(nil),         // 6: ledgerline.wire.DroppedTable
-	(*LastIds)(nil),              // 7: ledgerline.wire.LastIds
-	(*AlterOutcome)(nil),         // 8: ledgerline.wire.AlterOutcome
-	(*CatalogState)(nil),         // 9: ledgerline.wire.CatalogState
-	(*api.CatalogRequest)(nil),   // 10: ledgerline.v1.CatalogRequest
-	(*api.AlterRequest)(nil),     // 11: ledgerline.v1.AlterRequest
-	(*api.IndexName)(nil),        // 12: ledgerline.v1.IndexName
-	(*api.StatusRequest)(nil),    // 13: ledgerline.v1.StatusRequest
-	(*api.Delta)(nil),            // 14: ledgerline.v1.Delta
-	(*api.AlterReply)(nil),       // 15: ledgerline.v1.AlterReply
-	(*api.IndexStatusReply)(nil), // 16: ledgerline.v1.IndexStatusReply
-	(*api.StatusReply)(nil),      // 17: ledgerline.v1.StatusReply
-	(*api.Node)(nil),             // 18: ledgerline.v1.Node
-	(*Report)(nil),               // 19: ledgerline.wire.Report
-	(*api.Traffic)(nil),          // 20: ledgerline.v1.Traffic
-	(*api.Disk)(nil),             // 21: ledgerline.v1.Disk
-	(*api.Damage)(nil),           // 22: ledgerline.v1.Damage
-	(*UsedIds)(nil),              // 23: ledgerline.wire.UsedIds
+	(*Eras)(nil),                 // 1: ledgerline.wire.Eras
+	(*CatalogReply)(nil),         // 2: ledgerline.wire.CatalogReply
+	(*Lost)(nil),                 // 3: ledgerline.wire.Lost
+	(*Join)(nil),                 // 4: ledgerline.wire.Join
+	(*Heartbeat)(nil),            // 5: ledgerline.wire.Heartbeat
+	(*CatalogChange)(nil),        // 6: ledgerline.wire.CatalogChange
+	(*DroppedTable)(nil),         // 7: ledgerline.wire.DroppedTable
+	(*LastIds)(nil),              // 8: ledgerline.wire.LastIds
+	(*AlterOutcome)(nil),         // 9: ledgerline.wire.AlterOutcome
+	(*CatalogState)(nil),         // 10: ledgerline.wire.CatalogState
+	(*api.CatalogRequest)(nil),   // 11: ledgerline.v1.CatalogRequest
+	(*api.AlterRequest)(nil),     // 12: ledgerline.v1.AlterRequest
+	(*api.IndexName)(nil),        // 13: ledgerline.v1.IndexName
+	(*api.StatusRequest)(nil),    // 14: ledgerline.v1.StatusRequest
+	(*api.Delta)(nil),            // 15: ledgerline.v1.Delta
+	(*api.AlterReply)(nil),       // 16: ledgerline.v1.AlterReply
+	(*api.IndexStatusReply)(nil), // 17: ledgerline.v1.IndexStatusReply
+	(*api.StatusReply)(nil),      // 18: ledgerline.v1.StatusReply
+	(*api.Node)(nil),             // 19: ledgerline.v1.Node
+	(*Report)(nil),               // 20: ledgerline.wire.Report
+	(*api.Traffic)(nil),          // 21: ledgerline.v1.Traffic
+	(*api.Disk)(nil),             // 22: ledgerline.v1.Disk
+	(*api.Damage)(nil),           // 23: ledgerline.v1.Damage
+	(*UsedIds)(nil),              // 24: ledgerline.wire.UsedIds
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
-	3,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
-	4,  // 1: ledgerline.wire.CatalogRequest.heartbeat:type_name -> ledgerline.wire.Heartbeat
-	10, // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
-	11, // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
-	12, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
-	13, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
-	14, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
-	2,  // 7: ledgerline.wire.CatalogRequest.give_up:type_name -> ledgerline.wire.Lost
-	14, // 8: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
-	15, // 9: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
-	16, // 10: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
-	17, // 11: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
-	18, // 12: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
-	19, // 13: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
-	18, // 14: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
-	20, // 15: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
-	21, // 16: ledgerline.wire.Heartbeat.disk:type_name -> ledgerline.v1.Disk
-	22, // 17: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
-	14, // 18: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
-	7,  // 19: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
-	8,  // 20: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
-	6,  // 21: ledgerline.wire.CatalogChange.dropped:type_name -> ledgerline.wire.DroppedTable
-	23, // 22: ledgerline.wire.DroppedTable.used_ids:type_name -> ledgerline.wire.UsedIds
-	7,  // 23: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	4,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
+	5,  // 1: ledgerline.wire.CatalogRequest.heartbeat:type_name -> ledgerline.wire.Heartbeat
+	11, // 2: ledgerline.wire.CatalogRequest.read:type_name -> ledgerline.v1.CatalogRequest
+	12, // 3: ledgerline.wire.CatalogRequest.alter:type_name -> ledgerline.v1.AlterRequest
+	13, // 4: ledgerline.wire.CatalogRequest.index_status:type_name -> ledgerline.v1.IndexName
+	14, // 5: ledgerline.wire.CatalogRequest.status:type_name -> ledgerline.v1.StatusRequest
+	15, // 6: ledgerline.wire.CatalogRequest.news:type_name -> ledgerline.v1.Delta
+	3,  // 7: ledgerline.wire.CatalogRequest.give_up:type_name -> ledgerline.wire.Lost
+	1,  // 8: ledgerline.wire.CatalogRequest.eras:type_name -> ledgerline.wire.Eras
+	15, // 9: ledgerline.wire.CatalogReply.delta:type_name -> ledgerline.v1.Delta
+	16, // 10: ledgerline.wire.CatalogReply.alter:type_name -> ledgerline.v1.AlterReply
+	17, // 11: ledgerline.wire.CatalogReply.index_status:type_name -> ledgerline.v1.IndexStatusReply
+	18, // 12: ledgerline.wire.CatalogReply.status:type_name -> ledgerline.v1.StatusReply
+	19, // 13: ledgerline.wire.Join.node:type_name -> ledgerline.v1.Node
+	20, // 14: ledgerline.wire.Heartbeat.reports:type_name -> ledgerline.wire.Report
+	19, // 15: ledgerline.wire.Heartbeat.moved:type_name -> ledgerline.v1.Node
+	21, // 16: ledgerline.wire.Heartbeat.traffic:type_name -> ledgerline.v1.Traffic
+	22, // 17: ledgerline.wire.Heartbeat.disk:type_name -> ledgerline.v1.Disk
+	23, // 18: ledgerline.wire.Heartbeat.damage:type_name -> ledgerline.v1.Damage
+	15, // 19: ledgerline.wire.CatalogChange.delta:type_name -> ledgerline.v1.Delta
+	8,  // 20: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
+	9,  // 21: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
+	7,  // 22: ledgerline.wire.CatalogChange.dropped:type_name -> ledgerline.wire.DroppedTable
+	24, // 23: ledgerline.wire.DroppedTable.used_ids:type_name -> ledgerline.wire.UsedIds
+	8,  // 24: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }
@@ -1146,6 +1221,7 @@ func file_internal_wire_catalog_proto_init() {
 		(*CatalogRequest_Poke)(nil),
 		(*CatalogRequest_News)(nil),
 		(*CatalogRequest_GiveUp)(nil),
+		(*CatalogRequest_Eras)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1153,7 +1229,7 @@ func file_internal_wire_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_catalog_proto_rawDesc), len(file_internal_wire_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,6 +152,36 @@ func (m *CatalogRequest_GiveUp) CloneVT() isCatalogRequest_Op {
 	return r
 }
 
+func (m *CatalogRequest_Eras) CloneVT() isCatalogRequest_Op {
+	if m == nil {
+		return (*CatalogRequest_Eras)(nil)
+	}
+	r := new(CatalogRequest_Eras)
+	r.Eras = m.Eras.CloneVT()
+	return r
+}
+
+func (m *Eras) CloneVT() *Eras {
+	if m == nil {
+		return (*Eras)(nil)
+	}
+	r := new(Eras)
+	if rhs := m.Eras; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Eras = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Eras) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *CatalogReply) CloneVT() *CatalogReply {
 	if m == nil {
 		return (*CatalogReply)(nil)
@@ -256,6 +286,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.Node = m.Node
 	r.Run = m.Run
+	r.Incarnation = m.Incarnation
 	r.Sequence = m.Sequence
 	r.Version = m.Version
 	r.SavedVersion = m.SavedVersion
@@ -698,6 +729,56 @@ func (this *CatalogRequest_GiveUp) EqualVT(thatIface isCatalogRequest_Op) bool {
 	return true
 }
 
+func (this *CatalogRequest_Eras) EqualVT(thatIface isCatalogRequest_Op) bool {
+	that, ok := thatIface.(*CatalogRequest_Eras)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Eras, that.Eras; p != q {
+		if p == nil {
+			p = &Eras{}
+		}
+		if q == nil {
+			q = &Eras{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Eras) EqualVT(that *Eras) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Eras) != len(that.Eras) {
+		return false
+	}
+	for i, vx := range this.Eras {
+		vy := that.Eras[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Eras) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Eras)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *CatalogReply) EqualVT(that *CatalogReply) bool {
 	if this == that {
 		return true
@@ -885,6 +966,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.SavedVersion != that.SavedVersion {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	if this.MemoryBytes != that.MemoryBytes {
@@ -1351,6 +1435,69 @@ func (m *CatalogRequest_GiveUp) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *CatalogRequest_Eras) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CatalogRequest_Eras) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Eras != nil {
+		size, err := m.Eras.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Eras) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Eras) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Eras) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Eras) > 0 {
+		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Eras[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Eras)*8))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *CatalogReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1694,6 +1841,14 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.SavedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedVersion))
@@ -2330,6 +2485,31 @@ func (m *CatalogRequest_GiveUp) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *CatalogRequest_Eras) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Eras != nil {
+		l = m.Eras.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Eras) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Eras) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Eras)*8)) + len(m.Eras)*8
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *CatalogReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2505,6 +2685,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SavedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedVersion))
+	}
+	if m.Incarnation != 0 {
+		n += 10
 	}
 	if m.MemoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
@@ -3124,6 +3307,150 @@ func (m *CatalogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &CatalogRequest_GiveUp{GiveUp: v}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*CatalogRequest_Eras); ok {
+				if err := oneof.Eras.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Eras{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &CatalogRequest_Eras{Eras: v}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Eras) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Eras: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Eras: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Eras = append(m.Eras, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Eras) == 0 {
+					m.Eras = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Eras = append(m.Eras, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4126,6 +4453,16 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)

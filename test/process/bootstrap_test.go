@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/node/bootstrap"
 )
 
 // grown starts a cluster that had its first node for its only founder, and fills it.
@@ -57,12 +59,32 @@ func TestASoleFounderThatLosesItsDiskRejoins(t *testing.T) {
 	awaitRejoin(t, founder)
 }
 
-// bootstrapAgain has the sole founder lose its disk while nobody can call it.
+func TestAFounderThatRemembersItsClusterBootstrapsNoOther(t *testing.T) {
+	t.Parallel()
+	cluster, c := grown(t, 3)
+	founder := cluster.Nodes()[0]
+	cluster.Kill(1)
+	cluster.Kill(2)
+	cluster.PowerOff(0)
+	wipe(t, cluster, 0)
+	restart(t, cluster, 0)
+	eventually(t, "the founder to say that it waits", func() bool { return strings.Contains(logOf(founder), "has belonged to cluster") })
+	time.Sleep(bootstrap.ListenTime)
+	if code, _ := request(http.DefaultClient, http.MethodPut, "http://"+founder.HTTP+"/v1/tables/records", `{"key": ["id"]}`); code != http.StatusServiceUnavailable {
+		t.Errorf("creating a table gives %d", code)
+	}
+	restart(t, cluster, 1, 2)
+	awaitRejoin(t, founder)
+	check(t, c, "records", 20)
+}
+
+// bootstrapAgain has the sole founder's machine reinstalled while nobody can call it.
 func bootstrapAgain(t *testing.T, cluster *local.Cluster) local.Node {
 	founder := cluster.Nodes()[0]
 	cluster.Kill(1)
 	cluster.Kill(2)
 	wipe(t, cluster, 0)
+	must(t, os.RemoveAll(cluster.StateDir(0)))
 	restart(t, cluster, 0)
 	eventually(t, "a second cluster", func() bool { return answers(founder, "/readyz") == http.StatusOK })
 	return founder

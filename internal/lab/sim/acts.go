@@ -47,7 +47,7 @@ func (w *world) drawLoss() func() {
 	case w.chance(30):
 		return w.damageDisk
 	}
-	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove)
+	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.cloneNewcomer, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove)
 }
 
 func (w *world) hurt(length time.Duration) {
@@ -84,6 +84,7 @@ func (w *world) beginAct() bool {
 		return false
 	}
 	w.act++
+	w.othersMayBeOld = false
 	w.stats.LaterActs++
 	w.suspect, w.healed, w.undos, w.lostNode = w.nextSuspect(), false, nil, 0
 	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)

@@ -177,6 +177,7 @@ func (m *machine) start(run uint64) {
 	p.format = m.newestFormat()
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true
+	m.othersMayBeOld = m.othersMayBeOld || m != m.suspect && len(p.logs.Damage()) > 0
 	p.checkDeleted(d)
 	states := appliedBySpace(d)
 	defer p.upgradeIfStopped()
@@ -221,6 +222,7 @@ func (m *machine) crash(power bool) {
 	m.process, m.dark, m.disk = nil, power, m.image()
 	if power {
 		m.marker.Forget()
+		m.othersMayBeOld = m.othersMayBeOld || m != m.suspect
 	}
 	for _, other := range m.machines {
 		if q, l := other.process, &m.links[other.number]; q != nil && !power && l.cut == 0 {

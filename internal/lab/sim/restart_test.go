@@ -37,3 +37,24 @@ func TestNobodyLeadsATermThatItsDiskCouldForget(t *testing.T) {
 		}
 	}
 }
+
+// Plain Raft would serve, and the marker shows that the node has not held those replicas and forgotten them.
+func TestAProcessThatMissedATableServesItWithOnePartner(t *testing.T) {
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed)
+		w.rest()
+		absent := w.machines[2]
+		absent.crash(false)
+		w.sleep(5 * time.Second)
+		newWorkload(w).createTables()
+		w.await("the tables", func() bool { return w.altering == 0 })
+		w.machines[0].crash(false)
+		absent.boot()
+		w.sleep(5 * time.Second)
+		for _, r := range w.reports() {
+			if len(r.WaitingFor) > 0 {
+				w.fail("shard %d waits for nodes %v", r.Shard, r.WaitingFor)
+			}
+		}
+	}
+}

@@ -52,6 +52,9 @@ func (w *world) giveUpOnLost(reports []*wire.Report) {
 	if !slices.ContainsFunc(reports, func(r *wire.Report) bool { return slices.Contains(r.WaitingFor, w.lostNode) }) {
 		return
 	}
+	if !w.othersMayBeOld {
+		return // A majority on disks that are known to be current needs no operator.
+	}
 	lost := &wire.Lost{Nodes: []uint32{w.lostNode}}
 	for _, p := range w.processes() {
 		p.do(func() { p.host.GiveUp(lost) })

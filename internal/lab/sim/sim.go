@@ -109,6 +109,8 @@ type world struct {
 	// lostNode is the store that this act has lost for good, or 0.
 	lostNode uint32
 	givingUp bool
+	// othersMayBeOld says that a machine other than the suspect has lost its marker in this act, or has started on a damaged log.
+	othersMayBeOld bool
 	// onRemoval, unless nil, is called when the catalog's leader next applies the removal of a member.
 	onRemoval func(leader *machine)
 	// A fault of many steps holds off the healing until then.

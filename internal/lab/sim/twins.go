@@ -47,6 +47,19 @@ func (w *world) cloneAndWake() {
 	})
 }
 
+// cloneNewcomer does that to a machine that has only just joined. It holds no replica by which it could be fenced,
+// so it must not take for new the ones that its copy has been given meanwhile.
+func (w *world) cloneNewcomer() {
+	if len(w.machines) == maxMachines {
+		w.cloneAndWake()
+		return
+	}
+	w.suspect = w.newMachine()
+	w.suspect.boot()
+	w.faultsUntil = max(w.faultsUntil, w.now+time.Second)
+	w.inject(w.upTo(time.Second/4), w.cloneAndWake)
+}
+
 func (m *machine) swapTwins() {
 	woken := m.twin
 	if woken == nil {

@@ -88,14 +88,23 @@ func (v *View) NoTable(name string) *api.Error {
 		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on a table named %.128q", name)
 	}
 	if v.Provisional() {
-		return api.Errorf(api.Error_UNAVAILABLE, "this node started a cluster by itself, and has had no table yet: "+
-			"create %.128q if the cluster is new, or start the other nodes if this one has lost its disk", name)
+		return api.Errorf(api.Error_UNAVAILABLE, "this cluster was started without `ledgerline init`, and has had no table yet: "+
+			"create %.128q if it is new, or start the other nodes if its founders have lost their disks", name)
 	}
 	return api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", name)
 }
 
 // Provisional reports whether the cluster may have been bootstrapped by mistake, and has never had a table.
 func (v *View) Provisional() bool { return v.shards[api.CatalogShard].GetProvisional() }
+
+// Eras names each time that the catalog has gone on without replicas that were given up, oldest first.
+func (v *View) Eras() []uint64 { return v.shards[api.CatalogShard].GetEras() }
+
+// Forked reports whether the catalog of some eras and this view's have each gone on without the other.
+func (v *View) Forked(eras []uint64) bool {
+	shared := min(len(eras), len(v.Eras()))
+	return !slices.Equal(eras[:shared], v.Eras()[:shared])
+}
 
 // Outgrew reports whether a node could bootstrap a second cluster without all of this one's nodes being blank.
 func (v *View) Outgrew(n *api.Node) bool {

@@ -3,16 +3,18 @@
 // It does no I/O, so the simulation runs the same decisions as a real node.
 //
 // The command line that bootstrapped a cluster will one day run on an empty disk,
-// and must not bootstrap a second one. Four things stand in its way:
+// and must not bootstrap a second one. Five things stand in its way:
 //
 //  1. A blank node joins the cluster of any of its peers, and bootstraps only if all
 //     of them answer and are blank.
 //  2. It first listens for ListenTime. The members of a cluster keep dialling every
 //     node that could bootstrap, and it joins through any that calls it by name.
-//  3. If nobody could call, a first start and a lost disk look the same. So a cluster
-//     that one node has started by itself is provisional until it has a table, and
+//  3. Each founder leaves a note of its cluster outside its data directory. While any of
+//     them finds one, they bootstrap nothing without an operator's permission.
+//  4. If nobody could call and the notes are lost too, a first start and a lost disk look the
+//     same. So a cluster that was started unasked is provisional until it has a table, and
 //     denies no table meanwhile. Meet says what happens when the older one returns.
-//  4. A node that may only join bootstraps nothing without an operator's permission.
+//  5. A node that may only join bootstraps nothing without an operator's permission.
 //     That is a file in the data directory, so it is lost with the disk.
 //
 // The other founders learn of a cluster only after it is on the first one's disk, so a
@@ -73,6 +75,7 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 		return Decision{Join: e.Caller.Node.Address}, nil
 	}
 	founders, runs, err := foundersOf(e.Self, e.Peers)
+	former := slices.IndexFunc(e.Peers, func(a Answer) bool { return a.GetFormerCluster() != 0 })
 	switch {
 	case err != nil:
 		return Decision{}, err
@@ -80,11 +83,15 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 	case e.JoinOnly:
 		return Decision{}, errors.New("no peer has a cluster, and this node may only join one; " +
 			"start the other members or, if the cluster is new, run `ledgerline init` on this machine")
+	case former >= 0:
+		return Decision{}, fmt.Errorf("the data directory of %s is empty, but has belonged to cluster %s; check that its volume is mounted, "+
+			"and start the other members; to begin a new cluster instead, run `ledgerline init` on this machine",
+			e.Peers[former].Node.Name, api.ClusterName(e.Peers[former].FormerCluster))
 	case e.Listened < ListenTime:
 		return Decision{}, errors.New("listening for a cluster that this node belongs to")
 	}
 	genesis := catalog.Genesis(cluster, founders, runs)
-	genesis.Shards[0].Provisional = len(founders) == 1 && !initialized
+	genesis.Shards[0].Provisional = !initialized
 	return Decision{Genesis: genesis}, nil
 }
 

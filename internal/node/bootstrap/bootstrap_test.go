@@ -36,17 +36,21 @@ func outcome(e Evidence) string {
 		names = append(names, n.Name)
 	}
 	catalog := d.Genesis.Shards[0]
-	return fmt.Sprint("bootstrap ", names, " last run ", catalog.Members[len(names)-1].Run, " provisional ", catalog.Provisional)
+	return fmt.Sprint("bootstrap ", names, " last run ", catalog.Members[len(names)-1].Incarnation, " provisional ", catalog.Provisional)
 }
 
 func TestWhatABlankNodeDoes(t *testing.T) {
 	self, initialized, caller := blank("n2", 2), blank("n3", 3), member("n9", 1).Identity
 	initialized.Initialized = true
+	former := blank("n4", 4)
+	former.FormerCluster = 5
 	for want, e := range map[string]Evidence{
-		"bootstrap [n2 n3 n10] last run 110 provisional false": {Peers: []Answer{blank("n10", 10), self, blank("n3", 3)}, Listened: ListenTime},
-		"bootstrap [n2] last run 102 provisional true":         {Peers: []Answer{self}, Listened: ListenTime},
-		"bootstrap [n2 n3] last run 103 provisional false":     {Peers: []Answer{self, initialized}, JoinOnly: true, Caller: caller},
+		"bootstrap [n2 n3 n10] last run 110 provisional true": {Peers: []Answer{blank("n10", 10), self, blank("n3", 3)}, Listened: ListenTime},
+		"bootstrap [n2] last run 102 provisional true":        {Peers: []Answer{self}, Listened: ListenTime},
+		"bootstrap [n2 n3] last run 103 provisional false":    {Peers: []Answer{self, initialized}, JoinOnly: true, Caller: caller},
 
+		"bootstrap [n2 n3 n4]":    {Peers: []Answer{self, initialized, former}},
+		"n4 is empty, but has":    {Peers: []Answer{self, former}, Listened: time.Hour},
 		"listening":               {Peers: []Answer{self}, Listened: ListenTime - 1},
 		"ledgerline init":         {Peers: []Answer{self}, Listened: time.Hour, JoinOnly: true},
 		"join n9":                 {Peers: []Answer{self}, Listened: time.Hour, Caller: caller},

@@ -172,6 +172,8 @@ func (c *control) SetView(view *topology.View) {
 	c.host.view.Store(view)
 }
 
+func (c *control) Incarnation() uint64 { return c.meta.Incarnation }
+
 func (c *control) ViewSaved(view *topology.View) {
 	for _, w := range c.host.workers {
 		w.lane.Post(func() { w.viewSaved(view) })

@@ -42,7 +42,7 @@ func (idle) Met(uint32)                      {}
 func (idle) Tick()                           {}
 
 func newSite(t *testing.T) *site {
-	members := []*api.Member{{Node: 1, Replica: 1, Run: 1}, {Node: 2, Replica: 2}, {Node: 3, Replica: 3}}
+	members := []*api.Member{{Node: 1, Replica: 1, Incarnation: 1}, {Node: 2, Replica: 2}, {Node: 3, Replica: 3}}
 	listed := &api.Shard{Id: ownShard, PreferredLeader: 2, Members: members, Founders: members}
 	s := &site{t: t, disk: vfs.NewCrashableMem()}
 	s.cfg = Config{

@@ -97,6 +97,8 @@ type Set struct {
 	Site
 	byShard  map[uint32]*replica
 	replicas []*replica // by shard
+	// filled says that the replicas of the run's first view have been made.
+	filled bool
 
 	dirty         []*replica
 	wantingRounds []*term
@@ -143,6 +145,7 @@ func (s *Set) Fill(mine func(shard uint32) bool) {
 			}
 		}
 	}
+	s.filled = true
 }
 
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
@@ -155,9 +158,8 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 		log.Reset(1, 1)
 		log.SetHardState(1, 0, 1)
 	}
-	// One that was made for an earlier run may have lived in it, and been forgotten.
 	switch {
-	case m.Run == s.Run || s.FirstRun:
+	case s.neverHeld(sh, m):
 		meta.NormalIn = s.Incarnation
 	case s.LogsMissing:
 		meta.Damaged = true
@@ -165,6 +167,21 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	}
 	log.SetMeta(wire.Encode(meta))
 	s.add(log, meta)
+}
+
+// neverHeld reports whether a replica that the log lacks cannot have lived before, here or on a copy of this disk.
+// If it was assigned to this incarnation, any other must recover it, and thereby fences this one.
+func (s *Set) neverHeld(sh *api.Shard, m *api.Member) bool {
+	switch m.Incarnation {
+	case s.Run:
+		return true
+	case s.Incarnation:
+		// The view that a run starts with may be older than the log, and list a replica that has come and gone.
+		return s.filled
+	default:
+		// The first catalog names runs that were still blank, and may have ended since.
+		return s.FirstRun && sh.Id == api.CatalogShard && membership.Find(sh.Founders, m.Replica) != nil
+	}
 }
 
 func (s *Set) add(log *raftlog.Log, meta *wire.ReplicaMeta) {

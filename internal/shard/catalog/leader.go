@@ -37,6 +37,8 @@ type leader struct {
 	plannedAt      time.Duration
 	// No table has been dropped since lastDropAt.
 	lastDropAt time.Duration
+	// erasDue is when silent nodes are next told of the eras.
+	erasDue time.Duration
 }
 
 // waiter is a request that goes on once something has happened. The host
@@ -66,8 +68,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		whole := newest.Whole()
 		lastIDs(l.last, whole)
 		if eraBegins {
-			whole.Version = shard.FirstTermOfEra(shard.Era(term.Number()))
-			skipIDs(l.last)
+			l.beginEra(whole)
 		}
 		l.propose(&wire.CatalogChange{Delta: whole}, nil)
 	}
@@ -112,6 +113,7 @@ func (l *leader) Tick() {
 		l.tendTable(t)
 	}
 	l.roll.poke(l.machine.view)
+	l.announceEras()
 
 	waiting := l.waiters
 	l.waiters = nil

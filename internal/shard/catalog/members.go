@@ -12,7 +12,7 @@ import (
 
 const (
 	// abandonAfter is how long a move may stay unsettled once its joiner has
-	// gone down or restarted. One that had already caught up settles sooner.
+	// gone down or rebooted. One that had already caught up settles sooner.
 	abandonAfter = 5 * time.Second
 	// Placement is consulted soon after a change, and now and then in any case.
 	planAfterChange = 100 * time.Millisecond
@@ -51,7 +51,7 @@ func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
 }
 
 func (l *leader) lostJoiner(m *api.Member) bool {
-	well := l.roll.heard.up(m.Node) && l.roll.contact(m.Node).run == m.Run
+	well := l.roll.heard.up(m.Node) && l.ahead.Node(m.Node).GetIncarnation() == m.Incarnation
 	return !well && l.timers.elapsed("joiner", m.Replica) >= abandonAfter
 }
 
@@ -89,7 +89,7 @@ func (l *leader) rebalance(e *edit) {
 
 func (l *leader) newMember(e *edit, node uint32) *api.Member {
 	e.last.Replica++
-	return &api.Member{Replica: e.last.Replica, Node: node, Run: l.roll.contact(node).run}
+	return &api.Member{Replica: e.last.Replica, Node: node, Incarnation: e.from.Node(node).Incarnation}
 }
 
 // plan shows placement the cluster.

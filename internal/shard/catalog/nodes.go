@@ -19,6 +19,9 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		if fresh && heartbeat.Moved != nil {
 			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
 		}
+		if fresh && heartbeat.Incarnation != n.Incarnation {
+			l.change(func(e *edit) { e.node(n.Id).Incarnation = heartbeat.Incarnation })
+		}
 		l.roll.contact(n.Id).version = l.machine.view.Version
 	}
 	if heartbeat.Version < l.machine.view.Version {
@@ -79,6 +82,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
 	id := e.last.Node
 	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founders: n.Founders, Version: e.version}
 	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
+	e.nodes[id].Incarnation = join.Run
 	l.roll.admit(id, join.Run)
 	return id, nil
 }

@@ -52,7 +52,7 @@ func TestGenesisSpreadsTheCatalogOverZones(t *testing.T) {
 		founders = append(founders, &api.Node{Zone: zone})
 	}
 	s := Genesis(1, founders, []uint64{11, 12, 13, 14, 15}).Shards[0]
-	if len(s.Members) != 3 || member(s, 1) == nil || member(s, 3) == nil || member(s, 5).GetRun() != 15 {
+	if len(s.Members) != 3 || member(s, 1) == nil || member(s, 3) == nil || member(s, 5).GetIncarnation() != 15 {
 		t.Errorf("members: %v", s.Members)
 	}
 }
@@ -162,7 +162,7 @@ func TestJoinerThatRestartsIsAddedAfresh(t *testing.T) {
 	joiner := w.join("n3")
 	// A replica assigned to an earlier run never catches up.
 	w.tamper = func(s *api.Shard, r *wire.Report) {
-		if m := member(s, 4); m != nil && m.Run != 77 {
+		if m := member(s, 4); m != nil && m.Incarnation != 77 {
 			if r.SettledVersion = 0; m.Leaving {
 				r.Removed = []uint64{m.Replica}
 			}

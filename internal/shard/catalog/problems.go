@@ -29,8 +29,8 @@ func problems(view *topology.View, status *api.StatusReply) []string {
 // notes gives advice that needs no haste.
 func notes(view *topology.View) (all []string) {
 	if view.Provisional() {
-		all = append(all, "One node started this cluster by itself, and it has had no table yet. "+
-			"If that node has lost its disk, create none: start the other nodes, and it rejoins them.")
+		all = append(all, "This cluster was started without `ledgerline init`, and has had no table yet. "+
+			"If its founders have lost their disks, create none: start the other nodes, and the founders rejoin them.")
 	}
 	var founders []string
 	for _, n := range view.Nodes() {
@@ -38,7 +38,7 @@ func notes(view *topology.View) (all []string) {
 			founders = append(founders, n.Name)
 		}
 	}
-	return note(all, "The cluster has outgrown its founders. On empty disks, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
+	return note(all, "The cluster has outgrown its founders. Reinstalled, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
 }
 
 func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
@@ -96,7 +96,7 @@ func addNames(names []string, view *topology.View, nodes []uint32) []string {
 
 func giveUpAdvice(names []string) string {
 	command := "ledgerline give-up " + strings.Join(names, " ") + " --accept-data-loss"
-	return "Start what is missing, on its own disk. If that is lost for good, `" + strings.ReplaceAll(command, "%", "%%") +
+	return "Start what is missing, on its own disk, or mend the network. If it is lost for good, and not just cut off, `" + strings.ReplaceAll(command, "%", "%%") +
 		"` goes on with the copies that are left, at the risk of losing acknowledged writes."
 }
 

@@ -85,8 +85,9 @@ func (w *world) join(name string) *fakeNode {
 	w.Helper()
 	run := w.rng.Uint64()
 	join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.describe(name), Run: run}}}
+	taken := nodeNamed(w.view(), name) != nil
 	reply := w.ask(join)
-	if reply.Error.GetCode() == api.Error_UNAVAILABLE { // An earlier store of that name must first have been silent.
+	if taken && reply.Error.GetCode() == api.Error_UNAVAILABLE { // An earlier store of that name must first have been silent.
 		w.run(downAfter)
 		reply = w.ask(join)
 	}
@@ -234,12 +235,14 @@ type fakeNode struct {
 	agent       shard.Agent // nil while it is down
 	saved       *api.Delta
 	expelled    bool
+	incarnation uint64
 	// held is the shards that it is a member of in the view heldIn.
 	held   []*api.Shard
 	heldIn *topology.View
 }
 
 func (n *fakeNode) start(run uint64) {
+	n.incarnation = run
 	n.agent = agent.New(n, agent.Config{
 		Node: n.node, Run: run, Expelled: func() { n.expelled = true },
 		MemoryBytes: n.memoryBytes, Lanes: 1,
@@ -253,6 +256,7 @@ func (n *fakeNode) stop()    { n.agent = nil }
 func (n *fakeNode) View() *topology.View        { return n.view }
 func (n *fakeNode) SetView(view *topology.View) { n.view = view }
 func (n *fakeNode) ViewSaved(*topology.View)    {}
+func (n *fakeNode) Incarnation() uint64         { return n.incarnation }
 func (n *fakeNode) Offload(work, done func())   { work(); n.after(time.Millisecond, done) }
 
 func (n *fakeNode) Call(_ uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {

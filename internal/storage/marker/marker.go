@@ -25,7 +25,10 @@ type Marker struct {
 	run, position atomic.Uint64
 	// bootedAt is the wall clock's time of the machine's boot, in seconds. It moves if the clock is set,
 	// as it will be if a virtual machine is restored together with its memory.
-	bootedAt atomic.Int64
+	bootedAt atomic.Uint32
+	// changedAt is the low bits of the file's change time. Stores through the mapping leave that as it is, and no
+	// program can set it. So it gives away a file that has been copied, or restored from a backup of the whole machine.
+	changedAt atomic.Uint32
 }
 
 // Vouches reports whether a log is the one that was last written, given the run that last opened it and its end.
@@ -71,8 +74,8 @@ func absolute(path string) string {
 func (m *Marker) noteBoot(uptime time.Duration) {
 	const tolerance = 2
 	now := time.Now().Add(-uptime).Unix()
-	if then := m.bootedAt.Load(); now < then-tolerance || now > then+tolerance {
+	if then := int64(m.bootedAt.Load()); now < then-tolerance || now > then+tolerance {
 		m.Forget()
 	}
-	m.bootedAt.Store(now)
+	m.bootedAt.Store(uint32(now))
 }

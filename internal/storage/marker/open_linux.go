@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A file holds a Marker, and then the path of its data directory.
+	// A file holds a Marker, and then the path of its data directory. Other releases sweep by that, so the size must stay.
 	markerBytes = int(unsafe.Sizeof(Marker{}))
 	// sweptPerOpen is how many other markers each start looks at.
 	sweptPerOpen = 16
@@ -31,6 +31,7 @@ func Open(dir, dataDir string) (m *Marker, release func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	found := changeTime(file)
 	memory, err := mapMarker(file, dataDir)
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
@@ -40,7 +41,13 @@ func Open(dir, dataDir string) (m *Marker, release func(), err error) {
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Linux has had that clock since 2.6.
 	m = (*Marker)(unsafe.Pointer(&memory[0]))
+	if m.changedAt.Load() != found {
+		m.Forget()
+	}
 	m.noteBoot(time.Duration(uptime.Nano()))
+	// The first store to a page does count as a change. That was noteBoot's, and the page stays in memory from now on.
+	_ = unix.Mlock(memory)
+	m.changedAt.Store(changeTime(file))
 	return m, func() {
 		_ = unix.Munmap(memory)
 		_ = file.Close()
@@ -85,6 +92,12 @@ func mapMarker(file *os.File, dataDir string) ([]byte, error) {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, markerBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+func changeTime(file *os.File) uint32 {
+	var stat unix.Stat_t
+	_ = unix.Fstat(int(file.Fd()), &stat) // It cannot fail for an open file in memory.
+	return uint32(stat.Ctim.Nano())
 }
 
 // sweep deletes some of the markers whose data directories are gone, so that they do not pile up.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,6 +60,22 @@ func TestACopyInAnotherDirectoryHasNoMarker(t *testing.T) {
 	leave(t, dir, t.TempDir())
 	if vouches(t, dir, t.TempDir(), 200) {
 		t.Error("one directory's marker vouches for another")
+	}
+}
+
+func TestAMarkerThatWasRestoredSaysNothing(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	leave(t, dir, data)
+	backup, err := os.ReadFile(pathOf(dir, data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(20 * time.Millisecond) // Change times may be as coarse as the kernel's tick.
+	if err := os.WriteFile(pathOf(dir, data), backup, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if vouches(t, dir, data, 200) {
+		t.Error("a copy of a marker vouches for the copy of its log")
 	}
 }
 

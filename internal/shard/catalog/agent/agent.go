@@ -48,7 +48,8 @@ type Config struct {
 	Damage func() *api.Damage
 	// TooOld is told if the cluster is at a data format that the node does not know. It must stop the node.
 	TooOld func(error)
-	// Expelled, if set, is called once if the catalog has forgotten this store: another has its name, and no shard needs it.
+	// Expelled, if set, is called once if the cluster has no use for this store: the catalog has
+	// forgotten it, or it belongs to the lesser of two catalogs that have given each other up.
 	Expelled func()
 }
 
@@ -87,10 +88,39 @@ func (a *agent) Serve(r *shard.Request) {
 		}
 	case *wire.CatalogRequest_News:
 		a.learn(op.News)
+	case *wire.CatalogRequest_Eras:
+		a.compareEras(r.From.Node, op.Eras.Eras)
 	default:
 		a.poked = true
 		a.heartbeat()
 	}
+}
+
+// compareEras hears from a catalog that this node does not report to. An operator may have given up
+// each side of a partition on the other. The two cannot be merged, so the side that gave up fewer
+// replicas goes on. The stores of the other are set aside whole, and their nodes join it.
+func (a *agent) compareEras(from uint32, eras []uint64) {
+	switch view := a.env.View(); {
+	case !view.Forked(eras):
+		if len(eras) > len(view.Eras()) {
+			a.tell(from, a.readRequest())
+		}
+	case slices.Compare(eras, view.Eras()) < 0:
+		a.env.Log().Error("both sides of a partition were given up on the other, and this side gives way; " +
+			"the writes that it has taken since are only in the store that is set aside")
+		a.expel()
+	}
+}
+
+func (a *agent) expel() {
+	if a.Expelled != nil {
+		a.Expelled()
+		a.Expelled = nil
+	}
+}
+
+func (a *agent) readRequest() *wire.CatalogRequest {
+	return &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: a.env.View().Version}}}
 }
 
 func (a *agent) Met(node uint32) {
@@ -103,12 +133,10 @@ func (a *agent) Met(node uint32) {
 // because this node, by its old copy, looks for its replicas in the wrong places.
 // The copy can be so old that none of its nodes is left, so the strangers are asked too.
 func (a *agent) askAround() {
-	view := a.env.View()
-	nodes := view.Nodes()
-	read := &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: view.Version}}
-	a.tell(nodes[a.env.Rand().IntN(len(nodes))].Id, &wire.CatalogRequest{Op: read})
+	nodes := a.env.View().Nodes()
+	a.tell(nodes[a.env.Rand().IntN(len(nodes))].Id, a.readRequest())
 	for _, node := range a.strangers {
-		a.tell(node, &wire.CatalogRequest{Op: read})
+		a.tell(node, a.readRequest())
 	}
 }
 
@@ -133,7 +161,7 @@ func (a *agent) heartbeat() {
 	a.sequence++
 	view := a.env.View()
 	heartbeat := &wire.Heartbeat{
-		Node: a.Node.Id, Run: a.Run, Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
+		Node: a.Node.Id, Run: a.Run, Incarnation: a.env.Incarnation(), Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
 		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
 		MemoryBytes: uint64(a.MemoryBytes), Lanes: uint32(a.Lanes),
 	}
@@ -179,7 +207,7 @@ func (a *agent) hear(reply *wire.Reply) {
 
 func (a *agent) learn(delta *api.Delta) {
 	view := a.env.View().Apply(delta)
-	if view == a.env.View() {
+	if view == a.env.View() || a.env.View().Forked(view.Eras()) {
 		return
 	}
 	if err := version.Of(a.Node).Check(view.Format); err != nil {
@@ -188,9 +216,8 @@ func (a *agent) learn(delta *api.Delta) {
 	}
 	a.env.SetView(view)
 	a.strangers = slices.DeleteFunc(a.strangers, func(node uint32) bool { return view.Node(node) != nil })
-	if self := view.Node(a.Node.Id); a.Expelled != nil && self == nil {
-		a.Expelled()
-		a.Expelled = nil
+	if view.Node(a.Node.Id) == nil {
+		a.expel()
 	}
 	a.save()
 }

@@ -97,6 +97,11 @@ func (in *Ingester) send(s *source, fetch *wire.Fetch, underWay *bool) {
 			s.pausedUntil = in.term.Now() + refetchPause + failurePause
 			return
 		}
+		if feed.Current && feed.Through < fetch.Received {
+			// Most of the source's disks have been restored from backups, which were older than this shard's.
+			in.askForRebuild(s, "the index has changes that its table has lost")
+			return
+		}
 		var fetched *fetchTime
 		if feed.Current {
 			s.refuteWaits(feed.Through, number)

@@ -142,6 +142,15 @@ func (in *Ingester) buildAwaitsCheckpoint(s *source) bool {
 	return !in.state.Validated() && in.state.Scanned(s.position) && !in.state.Covers(s.position)
 }
 
+// askForRebuild declares the shard lost, since it can no longer follow a source.
+func (in *Ingester) askForRebuild(s *source, why string) {
+	if !in.state.Lost() {
+		in.term.Log().Warn(why, "source", s.shard)
+		in.log.Propose(&wire.IndexCommand{Lost: true}, nil)
+		s.pausedUntil = in.term.Now() + fetchTimeout
+	}
+}
+
 // Push takes a feed that a source has sent unasked.
 func (in *Ingester) Push(source int, feed *wire.Feed) { in.receive(in.sources[source], feed, nil) }
 
@@ -151,10 +160,8 @@ func (in *Ingester) receive(s *source, feed *wire.Feed, fetched *fetchTime) {
 	switch {
 	case feed.Trimmed:
 		s.inStep = false
-		if s.received < feed.Through && !in.state.Lost() {
-			in.term.Log().Warn("the index has fallen off a source's change log", "source", s.shard)
-			in.log.Propose(&wire.IndexCommand{Lost: true}, nil)
-			s.pausedUntil = in.term.Now() + fetchTimeout
+		if s.received < feed.Through {
+			in.askForRebuild(s, "the index has fallen off a source's change log")
 		}
 	case feed.After > s.received: // An earlier feed is missing.
 		s.inStep = false

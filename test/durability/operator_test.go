@@ -1,0 +1,125 @@
+package durability
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+)
+
+// giveUp asks one node, by a client that hears from no other.
+func (l *lab) giveUp(through int, names ...string) (*api.GiveUpReply, error) {
+	return dial(l.t, []string{l.Nodes()[through].GRPC}).GiveUp(l.t.Context(), &api.GiveUpRequest{Nodes: names})
+}
+
+func (l *lab) mustGiveUp(through int, names ...string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		reply, err := l.giveUp(through, names...)
+		if err == nil && !reply.Recorded {
+			return errors.New("the catalog has not recorded it")
+		}
+		return err
+	})
+}
+
+// Each node is alone in turn, and is told to give up the next. Had each obeyed, the catalog would have no replica left.
+func TestAWordThatCannotHelpIsRefused(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.kill(a, b, c)
+	for node, next := range []string{"n2", "n3", "n1"} {
+		l.restart(node)
+		eventually(t, func() error {
+			if _, err := l.giveUp(node, next); !errors.Is(err, client.ErrInvalid) {
+				return fmt.Errorf("giving up %s: %v", next, err)
+			}
+			return nil
+		})
+		l.Kill(node)
+	}
+	l.restart(a, b, c)
+	l.recovers(a)
+}
+
+func TestTwoSidesThatGaveEachOtherUpBecomeOneAgain(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	l.kill(b, c)
+	l.mustGiveUp(a, "n2", "n3")
+	awaitPlacement := func(node int, members int) {
+		side := dial(t, []string{l.Nodes()[node].GRPC})
+		eventually(t, func() error {
+			status, err := side.Status(t.Context(), &api.StatusRequest{})
+			if err == nil && slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return len(s.Shard.Members) != members }) {
+				return errors.New("some shard still lists the other side")
+			}
+			return err
+		})
+	}
+	awaitPlacement(a, 1)
+	l.Terminate(a)
+	l.restart(b, c)
+	l.mustGiveUp(b, "n1")
+	awaitPlacement(b, 2)
+	l.write(30)
+
+	l.restart(a)
+	eventually(t, func() error {
+		if kept, _ := filepath.Glob(filepath.Join(l.Nodes()[a].Dir, "replaced-*", "data")); len(kept) != 1 {
+			return errors.New("the lesser side has not set its store aside")
+		}
+		return nil
+	})
+	l.recovers(b)
+}
+
+// Every machine is restored from its own backup, and one backup is later than the rest. Writes are lost, but no index may keep them.
+func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
+	l := newLab(t, 4, 100)
+	before, all := l.awaitStatus(settled), []int{a, b, c, 3}
+	latest := nodeWithIndexButNotTable(t, before)
+	l.kill(all...)
+	var restores []func()
+	for _, node := range all {
+		if l.Nodes()[node].Name != latest {
+			restores = append(restores, l.backUp(node))
+		}
+	}
+	l.restart(all...)
+	l.write(100)
+	l.verify()
+	l.awaitStatus(healthy)
+	for _, node := range all {
+		l.PowerOff(node)
+	}
+	for _, restore := range restores {
+		restore()
+	}
+	l.restart(all...)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if !slices.ContainsFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Index.Build > before.Indexes[0].Index.Build }) {
+			return errors.New("the index has not been rebuilt")
+		}
+		return healthy(status)
+	})
+}
+
+// nodeWithIndexButNotTable names a node that has an index shard, and lacks one of its sources.
+func nodeWithIndexButNotTable(t *testing.T, status *api.StatusReply) string {
+	for _, n := range status.Nodes {
+		some := func(kind api.Shard_Kind, held bool) bool {
+			return slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool {
+				return s.Shard.Kind == kind && held == slices.ContainsFunc(s.Shard.Members, func(m *api.Member) bool { return m.Node == n.Node.Id })
+			})
+		}
+		if some(api.Shard_INDEX, true) && some(api.Shard_BASE, false) {
+			return n.Node.Name
+		}
+	}
+	t.Fatal("no node will do")
+	return ""
+}

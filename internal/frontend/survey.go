@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -26,7 +27,17 @@ const (
 )
 
 func (s *Server) surveyStatus(ctx context.Context, view *topology.View) *api.StatusReply {
-	return catalog.Status(view, false, s.inspect(ctx, view.Cluster, view.Nodes()))
+	var emptied map[uint32]struct{}
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		emptied = survey(ctx, s, view.Nodes(), func(ctx context.Context, node *api.Node, peer wire.PeerClient) (struct{}, bool) {
+			found, err := peer.Identify(ctx, &emptypb.Empty{})
+			return struct{}{}, err == nil && found.Cluster == 0 && found.Node.GetName() == node.Name && found.Node.GetStore() != node.Store
+		})
+	})
+	heard := s.inspect(ctx, view.Cluster, view.Nodes())
+	wg.Wait()
+	return catalog.Status(view, false, heard, slices.Collect(maps.Keys(emptied))...)
 }
 
 // inspect returns the reports of those nodes that answer as themselves.

@@ -40,7 +40,8 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	retain := cmp.Or(n.LogRetainBytes, memory.Log(n.MemoryBytes))
 	logs, err := raftlog.Open(raftlog.Config{
-		FS: n.space.FS(), Dir: n.dataDir.LogDir(), RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.dataDir.Blank(),
+		FS: n.space.FS(), Dir: n.dataDir.LogDir(), Owner: uint32(n.dataDir.Store),
+		RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.dataDir.Blank(),
 	})
 	if err != nil {
 		return err
@@ -55,6 +56,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
 
+	if err := n.dataDir.LabelParts(); err != nil {
+		return err
+	}
 	if n.dataDir.Blank() {
 		if err := n.dataDir.Join(place.Delta.Cluster, place.Node); err != nil {
 			return err

@@ -605,7 +605,9 @@ type ReplicaMeta struct {
 	// The space whose state it has given up. It is kept until a snapshot is installed.
 	FormerSpace uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
 	// While it is damaged: where its log ended, if it is sure of that and of its vote.
-	FormerEnd     *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
+	FormerEnd *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
+	// While it is damaged: the last entry that it knew to be committed. The term may be too low.
+	FormerCommit  *LogEnd `protobuf:"bytes,14,opt,name=former_commit,json=formerCommit,proto3" json:"former_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +708,13 @@ func (x *ReplicaMeta) GetFormerSpace() uint64 {
 func (x *ReplicaMeta) GetFormerEnd() *LogEnd {
 	if x != nil {
 		return x.FormerEnd
+	}
+	return nil
+}
+
+func (x *ReplicaMeta) GetFormerCommit() *LogEnd {
+	if x != nil {
+		return x.FormerCommit
 	}
 	return nil
 }
@@ -1109,7 +1118,9 @@ type RejoinAnswer struct {
 	// Its node answers in its place, having yet to hear of it.
 	Absent bool `protobuf:"varint,11,opt,name=absent,proto3" json:"absent,omitempty"`
 	// Where a damaged replica's log ended, if it is sure of that and of its vote.
-	FormerEnd     *LogEnd `protobuf:"bytes,50,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
+	FormerEnd *LogEnd `protobuf:"bytes,50,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
+	// The last entry that a damaged replica knew to be committed.
+	FormerCommit  *LogEnd `protobuf:"bytes,51,opt,name=former_commit,json=formerCommit,proto3" json:"former_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1235,13 @@ func (x *RejoinAnswer) GetAbsent() bool {
 func (x *RejoinAnswer) GetFormerEnd() *LogEnd {
 	if x != nil {
 		return x.FormerEnd
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetFormerCommit() *LogEnd {
+	if x != nil {
+		return x.FormerCommit
 	}
 	return nil
 }
@@ -1539,7 +1557,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\x87\x03\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xc5\x03\n" +
 	"\vReplicaMeta\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1551,7 +1569,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
 	"\n" +
-	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"2\n" +
+	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12<\n" +
+	"\rformer_commit\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
@@ -1576,7 +1595,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xa4\x03\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xe2\x03\n" +
 	"\fRejoinAnswer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
@@ -1592,7 +1611,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\bR\adamaged\x12\x16\n" +
 	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
 	"\n" +
-	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"\xbf\x01\n" +
+	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12<\n" +
+	"\rformer_commit\x183 \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"\xbf\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1665,20 +1685,22 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 8: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	11, // 9: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	8,  // 10: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	8,  // 11: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 12: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	11, // 13: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 14: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 15: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	4,  // 16: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	5,  // 17: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	8,  // 18: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	21, // 19: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 11: ledgerline.wire.ReplicaMeta.former_commit:type_name -> ledgerline.wire.LogEnd
+	8,  // 12: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 13: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	11, // 14: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 15: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 16: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	4,  // 17: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	5,  // 18: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	8,  // 19: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	8,  // 20: ledgerline.wire.RejoinAnswer.former_commit:type_name -> ledgerline.wire.LogEnd
+	21, // 21: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -249,6 +249,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.NormalIn = m.NormalIn
 	r.FormerSpace = m.FormerSpace
 	r.FormerEnd = m.FormerEnd.CloneVT()
+	r.FormerCommit = m.FormerCommit.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -414,6 +415,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Damaged = m.Damaged
 	r.Absent = m.Absent
 	r.FormerEnd = m.FormerEnd.CloneVT()
+	r.FormerCommit = m.FormerCommit.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -867,6 +869,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
 		return false
 	}
+	if !this.FormerCommit.EqualVT(that.FormerCommit) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1146,6 +1151,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
+		return false
+	}
+	if !this.FormerCommit.EqualVT(that.FormerCommit) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1854,6 +1862,16 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerCommit != nil {
+		size, err := m.FormerCommit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.FormerEnd != nil {
 		size, err := m.FormerEnd.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2283,6 +2301,18 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerCommit != nil {
+		size, err := m.FormerCommit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.FormerEnd != nil {
 		size, err := m.FormerEnd.MarshalToSizedBufferVT(dAtA[:i])
@@ -2906,6 +2936,10 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 		l = m.FormerEnd.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FormerCommit != nil {
+		l = m.FormerCommit.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3090,6 +3124,10 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	}
 	if m.FormerEnd != nil {
 		l = m.FormerEnd.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerCommit != nil {
+		l = m.FormerCommit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4748,6 +4786,42 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCommit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FormerCommit == nil {
+				m.FormerCommit = &LogEnd{}
+			}
+			if err := m.FormerCommit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5866,6 +5940,42 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.FormerEnd = &LogEnd{}
 			}
 			if err := m.FormerEnd.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCommit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FormerCommit == nil {
+				m.FormerCommit = &LogEnd{}
+			}
+			if err := m.FormerCommit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

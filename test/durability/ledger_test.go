@@ -240,3 +240,13 @@ func waitingFor(name string) func(*api.StatusReply) error {
 		return fmt.Errorf("nobody is said to wait for %s", name)
 	}
 }
+
+// asksToGiveUp holds when the status has the command that gives up just these nodes.
+func asksToGiveUp(names string) func(*api.StatusReply) error {
+	return func(status *api.StatusReply) error {
+		if !strings.Contains(strings.Join(status.Problems, " "), "ledgerline give-up "+names+" --accept-data-loss") {
+			return fmt.Errorf("no operator is asked to give up %s", names)
+		}
+		return nil
+	}
+}

@@ -18,6 +18,9 @@ import (
 // nodeLog holds no entries, only a wire.NodeMeta.
 const nodeLog = 0
 
+// endInterval bounds how much of the log's end can be spoiled in place, unnoticed, when the power fails.
+const endInterval = time.Second
+
 // control is the node's own lane. It runs the agent and the liveness monitor,
 // tells the workers what those learn, forwards for other nodes, and keeps the log within its size.
 type control struct {
@@ -58,8 +61,10 @@ func (c *control) openLog() {
 	wire.MustDecode(found, c.log.Meta())
 	c.meta = &wire.NodeMeta{Run: cfg.Run, Incarnation: cfg.Run}
 	// A node that is alone has nobody to ask, and an older log there is a backup that was restored on purpose.
-	if cfg.Marker.Refutes(found.Run, cfg.Logs.Durable()) && len(cfg.View.Nodes()) > 1 {
-		cfg.Logs.NoteLostEnd()
+	if cfg.Marker.Refutes(found.Run, cfg.Logs.FoundEnd()) && len(cfg.View.Nodes()) > 1 {
+		if err := cfg.Logs.NoteLostEnd(); err != nil {
+			cfg.Fatal(err)
+		}
 	}
 	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && len(cfg.Logs.Damage()) == 0 {
 		c.meta.Incarnation = found.Incarnation
@@ -101,6 +106,12 @@ func (c *control) start() {
 		c.agent.Tick()
 		c.compact()
 	})
+	c.recordEnd()
+}
+
+// recordEnd has the log note how far it has got, now and at every endInterval.
+func (c *control) recordEnd() {
+	c.Offload(c.host.cfg.Logs.RecordEnd, func() { c.After(endInterval, c.recordEnd) })
 }
 
 // tickMonitor tells the monitor how much work the node has, and whether it keeps up with it.

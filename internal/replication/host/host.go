@@ -186,6 +186,7 @@ func (h *Host) Run(ctx context.Context, sockets sched.Sockets) error {
 	h.close()
 	if err == nil {
 		_, err = h.cfg.Logs.Sync()
+		h.cfg.Logs.RecordEnd()
 	}
 	return err
 }

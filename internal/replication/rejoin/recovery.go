@@ -15,6 +15,8 @@ type recovery struct {
 	answers map[uint64]*wire.RejoinAnswer
 	// damaged lists the replicas whose answers did not count, because both they and this one are damaged.
 	damaged []uint64
+	// furthest is the end of the most up-to-date log that any answer has shown.
+	furthest Position
 	// group is the newest that any answer has shown.
 	group *wire.Group
 	// changes holds the unapplied changes of the group, by the replica that last reported them.
@@ -53,6 +55,9 @@ func (s *State) Answered(a *wire.RejoinAnswer) {
 		r.group = a.Group.CloneVT()
 	}
 	a = a.CloneVT()
+	if r.furthest.Before(reported(a)) {
+		r.furthest = reported(a)
+	}
 	r.changes[a.From] = Changes{a.Promoted, a.Removed}
 	if a.Damaged && r.Damaged && !r.covers(a.FormerEnd) && !r.covers(r.FormerEnd) {
 		// A write may have been on these two disks alone.
@@ -119,7 +124,7 @@ func (s *State) NewestGroup(f Facts) *wire.Group {
 // Advance moves on as far as the facts allow. If that ends the phase Recovering, it returns the
 // term that the replica must be in, at least, and cast no new vote in. Otherwise it returns 0.
 func (s *State) Advance(f Facts) (term uint64) {
-	if s.phase == Recovering && len(s.unanswered(f)) == 0 && !s.lostTheOnlyCopy(f) {
+	if s.phase == Recovering && len(s.unanswered(f)) == 0 && !s.lostTheOnlyCopy(f) && !s.nobodyHas(s.recovery.FormerCommit, f) {
 		s.phase, term = CatchingUp, 1
 		for _, a := range s.recovery.answers {
 			term = max(term, a.Term)
@@ -141,6 +146,14 @@ func (s *State) Advance(f Facts) (term uint64) {
 func (s *State) lostTheOnlyCopy(f Facts) bool {
 	voters := s.NewestGroup(f).Voters
 	return s.recovery.Damaged && len(voters) == 1 && voters[0].Replica == s.self
+}
+
+// nobodyHas reports whether an entry that a damaged replica knew to be committed is in no log that has been heard of.
+// Then a second disk has forgotten it, though it looks sound. That loss is for an operator to accept, by giving a voter up.
+func (s *State) nobodyHas(committed *wire.LogEnd, f Facts) bool {
+	entry := Position{committed.GetTerm(), committed.GetIndex()}
+	accepted := slices.ContainsFunc(s.voters(f), func(v *api.Member) bool { return s.IsGivenUp(v.Replica) })
+	return f.Last.Before(entry) && s.recovery.furthest.Before(entry) && !accepted
 }
 
 // MayVoteFor reports whether a log that ends at last reaches the recovery target.
@@ -184,6 +197,8 @@ func (s *State) unanswered(f Facts) (missing []*api.Member) {
 		case s.recovery.answers[v.Replica] == nil:
 			missing = append(missing, v)
 			expected = expected || !f.Down(v.Node) && !slices.Contains(s.recovery.damaged, v.Replica)
+		case s.nobodyHas(s.recovery.answers[v.Replica].FormerCommit, f):
+			missing, expected = append(missing, v), true
 		}
 	}
 	if !expected && (len(missing) <= spare || s.neverVoted(f)) {

@@ -86,6 +86,8 @@ type Start struct {
 	Damaged bool
 	// FormerEnd is where its log ended then, if it is sure of that and of its vote.
 	FormerEnd *wire.LogEnd
+	// FormerCommit is the last entry that it knew to be committed then.
+	FormerCommit *wire.LogEnd
 	// Changes are those of the group that its log holds, and that it will not apply by itself.
 	Changes Changes
 }

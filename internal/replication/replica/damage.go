@@ -31,7 +31,7 @@ const (
 
 // align makes the log go on from the state. After a crash it already does.
 func (r *replica) align() {
-	end := r.knownEnd()
+	end, commit := r.knownEnd(), r.knownCommit()
 	whole := r.log.Align(r.applied.Index, r.applied.Term)
 	_, holed := r.log.Hole()
 	if whole && !holed {
@@ -43,7 +43,7 @@ func (r *replica) align() {
 	}
 	r.noteDamage("this replica has lost entries, votes or state, and gets them from the others",
 		"applied", r.applied.Index, "log_kept_through", r.log.LastIndex(), "log_ended_at", end.GetIndex())
-	r.markDamaged(end)
+	r.markDamaged(end, commit)
 	r.restoreCommit()
 	r.log.SetMeta(wire.Encode(r.meta))
 }
@@ -74,12 +74,29 @@ func (r *replica) knownEnd() *wire.LogEnd {
 	return &wire.LogEnd{Term: term, Index: index}
 }
 
+// knownCommit returns the last entry that the log or the state shows to have been committed.
+func (r *replica) knownCommit() *wire.LogEnd {
+	index, term := r.log.Committed()
+	if index <= r.applied.Index {
+		return &wire.LogEnd{Term: r.applied.Term, Index: r.applied.Index}
+	}
+	return &wire.LogEnd{Term: term, Index: index}
+}
+
 // markDamaged adds a loss to those that are not yet made good. The caller stores the meta.
-func (r *replica) markDamaged(end *wire.LogEnd) {
+func (r *replica) markDamaged(end, commit *wire.LogEnd) {
+	if earlier := r.meta.FormerCommit; earlier == nil || endsBefore(earlier, commit) {
+		r.meta.FormerCommit = commit
+	}
 	if earlier := r.meta.FormerEnd; r.meta.Damaged && end != nil && (earlier == nil || endsBefore(end, earlier)) {
 		end = earlier
 	}
 	r.meta.Damaged, r.meta.FormerEnd = true, end
+}
+
+// markWhole notes that every loss is made good. The caller stores the meta.
+func (r *replica) markWhole() {
+	r.meta.Damaged, r.meta.FormerEnd, r.meta.FormerCommit = false, nil, nil
 }
 
 func endsBefore(a, b *wire.LogEnd) bool {
@@ -159,7 +176,7 @@ func (r *replica) restartMended() {
 	r.logger.Info("this replica has its lost entries back")
 	r.restoreCommit()
 	if former := r.meta.FormerEnd; former != nil && !endsBefore(r.knownEnd(), former) {
-		r.meta.Damaged, r.meta.FormerEnd = false, nil
+		r.markWhole()
 		r.log.SetMeta(wire.Encode(r.meta))
 	}
 	r.save()

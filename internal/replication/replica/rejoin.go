@@ -42,7 +42,7 @@ func (r *replica) recover() {
 	_, _, commit := r.log.HardState()
 	r.rejoin.Recover(rejoin.Start{
 		Nonce: r.set.Lane.Rand().Uint64(), Address: r.set.Address, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
-		Changes: r.changesAfter(max(commit, r.applied.Index)),
+		FormerCommit: r.meta.FormerCommit, Changes: r.changesAfter(max(commit, r.applied.Index)),
 	})
 	r.storeRejoin()
 }
@@ -51,7 +51,8 @@ func (r *replica) recover() {
 func (r *replica) storeRejoin() {
 	r.meta.Vector, r.meta.NormalIn = r.rejoin.Vector(), 0
 	if r.normal() {
-		r.meta.NormalIn, r.meta.Damaged, r.meta.FormerEnd = r.set.Incarnation, false, nil
+		r.meta.NormalIn = r.set.Incarnation
+		r.markWhole()
 	}
 	r.log.SetMeta(wire.Encode(r.meta))
 }
@@ -95,7 +96,7 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 	}
 	changes := r.changesAfter(r.applied.Index)
 	answer := &wire.RejoinAnswer{
-		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
+		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd, FormerCommit: r.meta.FormerCommit,
 		Term: status.GetTerm(), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since

@@ -18,12 +18,12 @@ const (
 )
 
 // problems says what is wrong and what to do, worst first.
-func problems(view *topology.View, status *api.StatusReply) []string {
+func problems(view *topology.View, status *api.StatusReply, emptied []uint32) []string {
 	var all []string
 	if !status.CatalogUp {
 		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
 	}
-	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status), diskProblems(status), nodeProblems(status), damageProblems(status), indexProblems(status))
+	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status, emptied), diskProblems(status), nodeProblems(status), damageProblems(status), indexProblems(status))
 }
 
 // notes gives advice that needs no haste.
@@ -41,7 +41,7 @@ func notes(view *topology.View) (all []string) {
 	return note(all, "The cluster has outgrown its founders. Reinstalled, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
 }
 
-func shardProblems(view *topology.View, status *api.StatusReply) (all []string) {
+func shardProblems(view *topology.View, status *api.StatusReply, emptied []uint32) (all []string) {
 	nodes, up := 0, map[uint32]bool{}
 	for _, n := range status.Nodes {
 		up[n.Node.Id] = n.Up
@@ -62,8 +62,18 @@ func shardProblems(view *topology.View, status *api.StatusReply) (all []string) 
 	}
 	all = note(all, "No leader, and so no service, for %s.", "shard", leaderless)
 	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. "+giveUpAdvice(awaited), "node", awaited)
-	all = note(all, "Some shards have no majority without %s. "+giveUpAdvice(missed), "node", missed)
+	all = append(all, majorityProblems(missed, addNames(nil, view, emptied))...)
 	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
+}
+
+// majorityProblems tells the nodes that can be started from those that run already, but not on the disks that their shards need.
+func majorityProblems(missed, emptied []string) (all []string) {
+	absent := slices.DeleteFunc(slices.Clone(missed), func(name string) bool { return slices.Contains(emptied, name) })
+	all = note(all, "Running on an empty disk, which can join only once the catalog answers: %s. Is a volume not mounted?", "node", emptied)
+	if len(absent) == 0 {
+		absent = missed
+	}
+	return note(all, "Some shards have no majority, and are waiting for %s. "+giveUpAdvice(missed), "node", absent)
 }
 
 // missingMajority returns a shard's nodes that are down, if the others are too few to serve.

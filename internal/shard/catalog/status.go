@@ -11,11 +11,12 @@ import (
 
 // Status describes a cluster by what its nodes say, keyed by node id. Those
 // that say nothing are down. A node uses it while the catalog cannot answer.
-func Status(view *topology.View, catalogUp bool, heard map[uint32]Heard) *api.StatusReply {
-	return census(heard).status(view, catalogUp)
+// Emptied are the nodes that are down, but whose processes run on other disks.
+func Status(view *topology.View, catalogUp bool, heard map[uint32]Heard, emptied ...uint32) *api.StatusReply {
+	return census(heard).status(view, catalogUp, emptied...)
 }
 
-func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
+func (c census) status(view *topology.View, catalogUp bool, emptied ...uint32) *api.StatusReply {
 	status := &api.StatusReply{Cluster: view.Cluster, CatalogUp: catalogUp, Format: view.Format}
 	leaders := map[uint32]uint32{}
 	for _, s := range view.Shards() {
@@ -47,7 +48,7 @@ func (c census) status(view *topology.View, catalogUp bool) *api.StatusReply {
 			}
 		}
 	}
-	status.Problems = append(problems(view, status), c.dropProblems(view)...)
+	status.Problems = append(problems(view, status, emptied), c.dropProblems(view)...)
 	status.Notes = slices.Concat(notes(view), damageNotes(status), formatNotes(view))
 	return status
 }

@@ -5,7 +5,8 @@
 //	identity.json   the format and the store; once it has joined, its cluster and node id
 //	view            the node's copy of the catalog
 //	*.copy          of each of those two, from which Open and LoadView repair the other
-//	log/  data/     the Raft log and the storage engine
+//	log/  data/     the Raft log and the storage engine, each with a label that names the store
+//	log.end         how far the Raft log has got
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
 //
 // Joining writes the view, then makes the log and the data, and only then names
@@ -34,6 +35,7 @@ const (
 	identityFile = "identity.json"
 	viewFile     = "view"
 	logDir       = "log"
+	logEndFile   = "log.end"
 	dataDir      = "data"
 	damagedDir   = "data.damaged"
 	checksumSize = 8
@@ -152,7 +154,7 @@ func (f *Dir) Retire() (string, error) {
 	if err := os.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
-	for _, part := range []string{logDir, dataDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile} {
+	for _, part := range []string{logDir, logEndFile, dataDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile} {
 		if err := os.Rename(f.path(part), filepath.Join(aside, part)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
@@ -184,7 +186,7 @@ func (f *Dir) load(name string) error {
 	case !f.Blank() && !f.has(dataDir):
 		f.Damage = append(f.Damage, fmt.Errorf("%s is missing or empty", f.DataDir()))
 	}
-	return nil
+	return f.checkLabels()
 }
 
 func (f *Dir) create(name string) error {

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,17 +22,9 @@ type damage struct {
 func (s slot) lost() bool { return s.size == 0 }
 
 // Damage lists the gaps that Open found. It is empty if all that was once durable is there, as far as
-// the files can tell: a log that has lost only its end looks like one that was never any longer.
+// the files can tell: see end.go.
 // Every start finds a gap again until its segment is dropped.
 func (s *Store) Damage() []error { return s.damage }
-
-// NoteLostEnd takes the owner's word, just after Open, that the log once went further. It counts as a gap at the end.
-func (s *Store) NoteLostEnd() {
-	s.damage = append(s.damage, fmt.Errorf("%w: %s ends before a point that was synced: it is cut short, or an old copy", ErrCorrupt, s.directory.path))
-	for _, l := range s.Logs() {
-		l.doubtful = true
-	}
-}
 
 // DamagedSegment returns the last segment that is known to be damaged, to be treated like one that Excess named.
 func (s *Store) DamagedSegment() (segment uint64, ok bool) {
@@ -50,6 +41,16 @@ func (l *Log) Doubtful() bool { return l.doubtful }
 func (l *Log) End() (index, term uint64) {
 	index = l.LastIndex() + uint64(len(l.stranded))
 	return index, l.anySlot(index).term
+}
+
+// Committed returns the last entry that the log knows to be committed. If its term is lost, an earlier entry's stands for it.
+func (l *Log) Committed() (index, term uint64) {
+	end, _ := l.End()
+	index = max(l.commit, l.base)
+	for i := min(index, end); term == 0 && i > l.base; i-- {
+		term = l.anySlot(i).term
+	}
+	return index, max(term, l.baseTerm)
 }
 
 // Align makes a recovered log go on from the last entry that its state machine has applied. It reports

@@ -11,6 +11,7 @@
 //
 //	0000000007.log     a segment: a header, then frames, then stale bytes
 //	0000000007.first   empty; says that the segments before this one are dropped
+//	../log.end         a point that the log has reached
 //
 //	header   magic and version (8) | number (4) | end of the previous segment (4) | salt (8) | CRC (4)
 //	frame    salt (8) | CRC of the rest (4) | length of the records (4) | records
@@ -23,10 +24,9 @@
 //
 // # Damage
 //
-// A bad frame is a torn write if it is the last one, and is cut off. Damage to
-// the very last frame cannot be told from that by the files. Unless the owner
-// knows better (NoteLostEnd), it leaves the node with a slightly old disk, which
-// the host must cope with in any case.
+// A bad frame is a torn write if it is the last one, and is cut off. It is damage if the log
+// was recorded to go further (end.go), or if the owner knows so (NoteLostEnd). Damage to frames
+// later than either leaves the node with a slightly old disk, which the host must cope with in any case.
 //
 // If another frame or segment follows a bad frame, it was once durable. That is a
 // gap, as is a missing segment, and Open goes on after it. Nothing in a gap says

@@ -29,6 +29,7 @@ func (p position) offset() int     { return int(uint32(p)) }
 
 // A header opens a segment.
 type header struct {
+	owner       uint32 // is not stored, but checksums start from it
 	number      uint32
 	previousEnd int
 	salt        [8]byte
@@ -38,14 +39,14 @@ func (h header) encode() []byte {
 	b := le.AppendUint32([]byte(magic), h.number)
 	b = le.AppendUint32(b, uint32(h.previousEnd))
 	b = append(b, h.salt[:]...)
-	return le.AppendUint32(b, checksum(b))
+	return le.AppendUint32(b, crc32.Update(h.owner, castagnoli, b))
 }
 
-func decodeHeader(b []byte) (header, bool) {
-	if len(b) < headerBytes || !bytes.HasPrefix(b, []byte(magic)) || checksum(b[:24]) != le.Uint32(b[24:]) {
+func decodeHeader(b []byte, owner uint32) (header, bool) {
+	if len(b) < headerBytes || !bytes.HasPrefix(b, []byte(magic)) || crc32.Update(owner, castagnoli, b[:24]) != le.Uint32(b[24:]) {
 		return header{}, false
 	}
-	return header{le.Uint32(b[8:]), int(le.Uint32(b[12:])), [8]byte(b[16:24])}, true
+	return header{owner, le.Uint32(b[8:]), int(le.Uint32(b[12:])), [8]byte(b[16:24])}, true
 }
 
 // sealFrame fills in a frame's header, for which it has left room. The checksum starts from the
@@ -53,7 +54,7 @@ func decodeHeader(b []byte) (header, bool) {
 func (h header) sealFrame(frame []byte) {
 	copy(frame, h.salt[:])
 	le.PutUint32(frame[12:], uint32(len(frame)-frameHeaderBytes))
-	le.PutUint32(frame[8:], crc32.Update(h.number, castagnoli, frame[12:]))
+	le.PutUint32(frame[8:], crc32.Update(h.owner^h.number, castagnoli, frame[12:]))
 }
 
 // frameBytes returns the size of the intact frame that b starts with, or 0.
@@ -62,7 +63,7 @@ func (h header) frameBytes(b []byte) int {
 		return 0
 	}
 	size := frameHeaderBytes + int(le.Uint32(b[12:]))
-	if size > len(b) || crc32.Update(h.number, castagnoli, b[12:size]) != le.Uint32(b[8:]) {
+	if size > len(b) || crc32.Update(h.owner^h.number, castagnoli, b[12:size]) != le.Uint32(b[8:]) {
 		return 0
 	}
 	return size

@@ -14,6 +14,10 @@ func (s *Store) recover(mustExist bool) error {
 	if err != nil {
 		return err
 	}
+	recorded, err := s.end.open(s.directory)
+	if err != nil {
+		return err
+	}
 	if len(numbers) == 0 {
 		if first == 1 && !mustExist {
 			return s.goOnIn(first, 0)
@@ -33,6 +37,11 @@ func (s *Store) recover(mustExist bool) error {
 		if err := r.replaySegment(number); err != nil {
 			return err
 		}
+	}
+	s.found = at(r.number, r.end)
+	r.lostEnd = extent{s.found, s.syncer.active.size}.shortOf(recorded)
+	if r.lostEnd {
+		r.gap(lostEnd)
 	}
 	for _, l := range r.logs {
 		s.mu.needs[l.finish()] = numbers[0]
@@ -83,6 +92,8 @@ type recovery struct {
 	lastFrame, end int
 	// endsInGap says that something durable has been lost after that frame.
 	endsInGap bool
+	// lostEnd says that the log is shorter than it was recorded to be.
+	lostEnd bool
 }
 
 // gap notes that records which were once durable are missing at this point. They may have been any log's.
@@ -103,7 +114,7 @@ func (r *recovery) replaySegment(number uint32) error {
 	}
 	unreadable := r.read(g)
 	var intact bool
-	g.header, intact = decodeHeader(r.bytes)
+	g.header, intact = decodeHeader(r.bytes, s.directory.owner)
 	intact = intact && g.number == number
 	previous := r.number
 	if intact && number == previous+1 && len(s.mu.segments) > 0 && g.previousEnd != r.end && !r.endsInGap {
@@ -118,7 +129,7 @@ func (r *recovery) replaySegment(number uint32) error {
 	if !intact {
 		r.gap("segment %d has a bad header", number)
 		// The first frame has the salt too. No other will do, for a client's bytes could pass for it.
-		g.header = header{number: number, previousEnd: s.segmentBytes}
+		g.header = header{owner: s.directory.owner, number: number, previousEnd: s.segmentBytes}
 		first := r.bytes[min(headerBytes, len(r.bytes)):]
 		copy(g.salt[:], first)
 		if g.frameBytes(first) == 0 {
@@ -204,6 +215,9 @@ func (r *recovery) secureTail() error {
 	}
 	if err := g.file.SyncData(); err != nil {
 		return err
+	}
+	if r.lostEnd {
+		return s.goOnAfterLostEnd(s.found)
 	}
 	if s.mu.damagedThrough == g.number {
 		return s.goOnIn(g.number+1, r.end)

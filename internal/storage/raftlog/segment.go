@@ -53,9 +53,12 @@ func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) 
 
 // A directory holds the log's files.
 type directory struct {
-	fs   vfs.FS
-	path string
+	fs    vfs.FS
+	path  string
+	owner uint32
 }
+
+func (f directory) parent() directory { return directory{fs: f.fs, path: f.fs.PathDir(f.path)} }
 
 func (f directory) name(number uint32, suffix string) string {
 	return f.fs.PathJoin(f.path, fmt.Sprintf("%010d%s", number, suffix))
@@ -76,7 +79,7 @@ func numbered(names []string, suffix string) []uint32 {
 
 // make creates the directory if need be, and makes its name durable.
 func (f directory) make() error {
-	parent := directory{f.fs, f.fs.PathDir(f.path)}
+	parent := f.parent()
 	if _, err := f.fs.Stat(parent.path); err != nil && parent.path != f.path {
 		if err := parent.make(); err != nil {
 			return err
@@ -116,7 +119,7 @@ func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error
 	if err != nil {
 		return nil, err
 	}
-	g.header = header{number: number, previousEnd: previousEnd}
+	g.header = header{owner: f.owner, number: number, previousEnd: previousEnd}
 	rand.Read(g.salt[:])
 	_, err = g.file.WriteAt(g.encode(), 0)
 	if err == nil {

@@ -29,6 +29,8 @@ var ErrCorrupt = errors.New("the Raft log is corrupt")
 type Config struct {
 	FS  vfs.FS
 	Dir string
+	// Owner is mixed into every checksum, so that a file from another owner's log counts as damage.
+	Owner uint32
 	// SegmentBytes is the size past which the next frame starts a new segment.
 	SegmentBytes int64
 	// RetainBytes is the size at which Excess asks for the older half to go.
@@ -52,7 +54,9 @@ type Store struct {
 	segmentBytes int
 	retainBytes  int64
 	shorten      func() bool
-	damage       []error // what Open found
+	damage       []error  // what Open found
+	found        position // where Open found the log to end
+	end          endFile
 
 	wake     futex.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
@@ -71,6 +75,7 @@ type Store struct {
 		sync.Mutex
 		next     frame    // collects what is submitted
 		tail     position // the end of what is submitted
+		reached  extent   // of what is durable
 		segments []*segment
 		spares   []uint32        // dropped segments whose files can be used again
 		needs    map[*Log]uint32 // the oldest segment that each log needs after a crash
@@ -93,7 +98,7 @@ type frame struct {
 // durable when it returns. Damage does not make it fail: see Damage.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		directory:   directory{cmp.Or(cfg.FS, vfs.Default), cfg.Dir},
+		directory:   directory{cmp.Or(cfg.FS, vfs.Default), cfg.Dir, cfg.Owner},
 		retainBytes: cmp.Or(cfg.RetainBytes, defaultRetainBytes),
 		wake:        futex.New(),
 		shorten:     cfg.Shorten,
@@ -112,7 +117,7 @@ func (s *Store) Close() error {
 	defer s.syncer.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var err error
+	err := s.end.close()
 	for _, g := range s.mu.segments {
 		err = errors.Join(err, g.file.Close())
 	}
@@ -230,13 +235,20 @@ func (s *Store) write(f *frame) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.syncer.onSync != nil {
-		s.syncer.onSync(uint64(f.start) + uint64(size))
+	reached := extent{f.start + position(size), s.syncer.active.size}
+	if before := s.mu.reached; reached.size != before.size || reached.durable.segment() != before.durable.segment() {
+		if err := s.end.record(reached); err != nil {
+			return err
+		}
 	}
-	s.durable.Store(uint64(f.start) + uint64(size))
+	if s.syncer.onSync != nil {
+		s.syncer.onSync(uint64(reached.durable))
+	}
+	s.durable.Store(uint64(reached.durable))
 	s.backlog.Add(int64(-size))
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.mu.reached = reached
 	s.mu.stats.Syncs++
 	s.mu.stats.WrittenBytes += uint64(size)
 	return nil

@@ -84,6 +84,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
 	f.BoolVar(&cfg.JoinOnly, "join-only", false, "never bootstrap a cluster, unless \"ledgerline init\" permits it")
+	f.BoolVar(&cfg.AcceptLoss, "accept-data-loss", false, "for one start: let a shard that has no other replica go on without what this disk has lost")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")

@@ -33,6 +33,8 @@ type Config struct {
 	Peers []string
 	// JoinOnly forbids bootstrapping a cluster without an operator's permission.
 	JoinOnly bool
+	// AcceptLoss lets a shard's only replica go on without what its disk has lost.
+	AcceptLoss bool
 	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.
 	PeerProxy string
 

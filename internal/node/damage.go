@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -20,6 +21,14 @@ func Repairable(err error) bool {
 func (n *node) discardDamaged(ctx context.Context, h *host.Host) {
 	dir := n.dataDir.DamagedDir()
 	if _, err := os.Stat(dir); err != nil {
+		return
+	}
+	if n.AcceptLoss { // They may be the last copy, so they get a name that no start deletes.
+		kept := fmt.Sprintf("%s-%d", dir, time.Now().Unix())
+		if err := os.Rename(dir, kept); err != nil {
+			n.Fatal(err)
+		}
+		n.Log.Warn("the damaged files are kept until you delete them", "dir", kept)
 		return
 	}
 	for h.Stats().Damaged > 0 {

@@ -99,8 +99,8 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	h = host.New(host.Config{
 		Address: self.Node.Address, Marker: n.marker, Superseded: func(by string) { end(superseded{self, by, n.dialer}) },
 		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.space.Disk,
-		Damage: slices.Concat(n.dataDir.Damage, engine.Damage()),
-		Open:   n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
+		Damage: slices.Concat(n.dataDir.Damage, engine.Damage()), AcceptLoss: n.AcceptLoss,
+		Open: n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Checks: consistency.Options{Interval: n.CheckInterval}, Memory: n.server.Memory,
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{

@@ -11,3 +11,9 @@ func Era(term uint64) uint64 { return term >> eraBits }
 
 // FirstTermOfEra returns a term that is later than all those of earlier eras.
 func FirstTermOfEra(era uint64) uint64 { return era << eraBits }
+
+// Derived is a Machine that can be built again from other shards.
+type Derived interface {
+	// MarkIncomplete says that the shard's only replica has lost commands. It must not answer from what is left.
+	MarkIncomplete()
+}

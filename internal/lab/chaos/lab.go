@@ -79,8 +79,12 @@ func (lab *Lab) flags(i int) []string {
 	if lab.cfg.Workload.Seed%4 == 3 {
 		logRetain = "2MiB" // Segments are dropped, the engine is flushed often, and a node that was away needs snapshots.
 	}
+	tableSize := "8KiB" // A snapshot has many tables.
+	if lab.cfg.Workload.Seed%4 == 2 {
+		tableSize = "0"
+	}
 	return append([]string{
-		"--log-retain", logRetain, "--snapshot-table-size", "8KiB",
+		"--log-retain", logRetain, "--snapshot-table-size", tableSize,
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
 		"--check-interval", checkInterval.String(),
 		// About a fifth of the mix adds an open order to the index by status.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
@@ -22,7 +24,8 @@ const sectorBytes = 512
 
 func (w *world) damageDisk() {
 	w.stats.Damaged++
-	oneOf(w.schedule, w.damageLog, w.damageLog, w.damageRunningLog, w.damageTwoLogs, w.damageEngine, w.damageEngine, w.mixAges, w.mixAges, w.mixAgesAcrossFailover)()
+	oneOf(w.schedule, w.damageLog, w.damageLog, w.damageRunningLog, w.damageTwoLogs, w.damageEngine, w.damageEngine, w.mixAges, w.mixAges,
+		w.mixAgesAcrossFailover, w.damageReplacement)()
 }
 
 // strikeLater stops the suspect after a while, and has its disk harmed. Often it sets oldDisk's trap first.
@@ -213,6 +216,50 @@ func (w *world) mixAgesAcrossFailover() {
 	w.faultsUntil = max(w.faultsUntil, w.now+age)
 }
 
+// damageReplacement aims at the one frame in which a deposed leader's last entries are replaced by its successor's.
+func (w *world) damageReplacement() {
+	m, p := w.suspect, w.suspect.process
+	if p == nil {
+		return
+	}
+	must(p.logs.Sync())
+	away := between(w.schedule, time.Second/2, time.Second)
+	m.keepDown(away, false)
+	p.addUnsent(m.disk)
+	old := m.image()
+	age := away + between(w.schedule, time.Second/2, 2*time.Second)
+	w.during(age, func() {
+		m.keepDown(w.upTo(time.Second), w.chance(50))
+		m.disk.engine, m.disk.used = old.engine, map[uint64]bool{} // So the entries are applied again.
+		before := w.openLogs(old).Logs()
+		for _, l := range w.openLogs(m.image()).Logs() {
+			if at := slices.IndexFunc(before, func(b *raftlog.Log) bool { return b.ID() == l.ID() }); at >= 0 {
+				m.flipFirstReplacement(before[at], l)
+			}
+		}
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+age)
+}
+
+func (m *machine) flipFirstReplacement(before, after *raftlog.Log) {
+	for index := max(before.FirstIndex(), after.FirstIndex()); index <= min(before.LastIndex(), after.LastIndex()); index++ {
+		term := must(after.Term(index))
+		if term == must(before.Term(index)) {
+			continue
+		}
+		record := []byte{1} // An entry's record begins with its kind, log, index and term.
+		for _, n := range []uint64{after.ID(), index, term} {
+			record = binary.AppendUvarint(record, n)
+		}
+		for _, name := range logNames(m.disk) {
+			if at := bytes.Index(readFile(m.disk.files, name), record); at >= 0 {
+				m.flipBit(m.disk, name, at)
+			}
+		}
+		return
+	}
+}
+
 // addUnsent gives the logs that a process led the long end that a burst of large writes leaves. Our clients' are too small for that.
 func (p *process) addUnsent(d *disk) {
 	logs := p.openLogs(d)
@@ -239,8 +286,11 @@ func (m *machine) flipLogBit(d *disk) {
 		return
 	}
 	name := oneOf(m.schedule, names...)
+	m.flipBit(d, name, m.usedOffset(readFile(d.files, name)))
+}
+
+func (m *machine) flipBit(d *disk, name string, at int) {
 	content := readFile(d.files, name)
-	at := m.usedOffset(content)
 	m.note("a bit flips at %d in %s of %s", at, name, m)
 	file := must(d.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
 	must(file.WriteAt([]byte{content[at] ^ 1<<m.rand.IntN(8)}, int64(at)))

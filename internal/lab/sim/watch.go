@@ -85,8 +85,9 @@ func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
 // checkDeleted finds a replica that a start would make again, empty. It would then
 // answer a recovering replica as if it had never held anything, which seldom shows otherwise.
 func (p *process) checkDeleted(d *disk) {
-	if len(p.logs.Damage()) > 0 {
-		return
+	// A gap can have taken a whole log only if no round of summaries follows it.
+	if logs := p.logs.Logs(); len(p.logs.Damage()) > 0 && (len(logs) <= 1 || slices.ContainsFunc(logs[1:], (*raftlog.Log).Doubtful)) {
+		clear(d.used)
 	}
 	for _, s := range d.view.Shards {
 		for _, m := range s.Members {

@@ -66,6 +66,8 @@ type Config struct {
 	Engine     kv.Engine
 	// Damage lists what was found, and repaired, in opening all but the Raft log.
 	Damage []error
+	// AcceptLoss lets a shard's only replica go on without what it has lost.
+	AcceptLoss bool
 	// Disk, unless nil, returns the last measurement of free space. It must be cheap.
 	Disk func() *api.Disk
 	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.

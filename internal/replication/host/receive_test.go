@@ -44,3 +44,13 @@ func TestAnOverloadedLaneRefusesOnlyTheAccountsThatLoadIt(t *testing.T) {
 		t.Errorf("the heavy account got %v, and the light one %v", heavy, light)
 	}
 }
+
+func TestAFullLaneRefusesLookups(t *testing.T) {
+	w := newSite(t).workers[0]
+	for range 1 << 17 {
+		w.lane.Post(func() {})
+	}
+	if refusal := w.admit(lookup); refusal.GetCode() != api.Error_OVERLOADED {
+		t.Errorf("got %v", refusal)
+	}
+}

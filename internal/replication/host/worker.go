@@ -43,7 +43,7 @@ func newWorker(h *Host) *worker {
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,
-		LogsMissing: h.logsMayBeMissing(),
+		AcceptLoss: h.cfg.AcceptLoss, LogsMissing: h.logsMayBeMissing(),
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {

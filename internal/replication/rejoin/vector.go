@@ -44,6 +44,11 @@ func (v vector) with(i *wire.Incarnation) vector {
 	return slices.Insert(next, at, i)
 }
 
+// WithNewEra returns a vector in which one more replica is given up: one that never was, and stands for a lost part of a disk.
+func WithNewEra(stored []*wire.Incarnation) []*wire.Incarnation {
+	return vector(stored).with(&wire.Incarnation{Replica: math.MaxUint64 - uint64(len(stored)), Number: givenUp})
+}
+
 // hash is 0 for an empty vector, which most shards have, so that it takes no room in a message.
 func (v vector) hash() uint64 {
 	if len(v) == 0 {

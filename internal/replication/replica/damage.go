@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -34,10 +33,14 @@ func (r *replica) align() {
 	end, commit := r.knownEnd(), r.knownCommit()
 	whole := r.log.Align(r.applied.Index, r.applied.Term)
 	_, holed := r.log.Hole()
-	if whole && !holed {
+	alone := r.set.holdsOnlyCopy(r.shard)
+	if whole && !holed && !(alone && r.meta.Damaged && r.set.AcceptLoss) {
 		return
 	}
-	r.set.mustHaveOthers(r.shard)
+	if alone {
+		r.goOnAlone()
+		return
+	}
 	if end != nil && (end.Term < r.applied.Term || end.Index < r.applied.Index) {
 		end = nil // The log is older than the state, so it may have gone on further than either.
 	}
@@ -54,14 +57,6 @@ func (r *replica) restoreCommit() {
 	if changes := r.changeEntriesAfter(r.applied.Index); len(changes) > 1 {
 		term, vote, commit := r.log.HardState()
 		r.log.SetHardState(term, vote, max(commit, changes[len(changes)-2].GetIndex()))
-	}
-}
-
-// mustHaveOthers stops the node if nobody could give a shard's replica back what it has lost.
-// The loss is not yet noted in the log, so every start finds the same.
-func (s *Set) mustHaveOthers(shard uint32) {
-	if len(s.View().Shard(shard).GetMembers()) == 1 {
-		s.Fatal(fmt.Errorf("the only replica of shard %d has lost part of its log or state; keep the data directory, and restore a backup", shard))
 	}
 }
 

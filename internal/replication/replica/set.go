@@ -21,6 +21,7 @@
 //	prefetch.go  keeping reads that go to the disk off the lane
 //	recover.go   pairing the logs and the states that a start finds
 //	damage.go    what a replica does about entries or state that its disk has lost
+//	lastcopy.go  the same, for a shard that has no other replica
 //	rebuild.go   giving up a state that cannot be trusted
 package replica
 
@@ -68,6 +69,8 @@ type Site struct {
 	Terms    *Terms
 	// LogsMissing says that damage may have taken every record of some replica's log.
 	LogsMissing bool
+	// AcceptLoss is an operator's word that a shard's only replica may go on without what it has lost.
+	AcceptLoss bool
 	// Cold reports whether reads of the engine are apt to wait for the disk.
 	Cold func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
@@ -163,7 +166,7 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 		meta.NormalIn = s.Incarnation
 	case s.LogsMissing:
 		meta.Damaged = true
-		s.mustHaveOthers(sh.Id)
+		s.mustBeRepairable(sh.Id)
 	}
 	log.SetMeta(wire.Encode(meta))
 	s.add(log, meta)
@@ -341,6 +344,7 @@ func (s *Set) Save() (evacuate func(segment uint64)) {
 // Close releases the replicas' spaces, once the lane has stopped. The caller may then sync their last summaries.
 func (s *Set) Close() {
 	for _, r := range s.replicas {
+		r.save() // The state alone is then a whole copy.
 		r.log.Summarize()
 		r.close()
 	}

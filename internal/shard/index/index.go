@@ -78,3 +78,6 @@ func (m *machine) Read(env shard.Replica) shard.Reader {
 	m.replicated.OnFeed = queries.NoteVisible
 	return follower{queries}
 }
+
+// MarkIncomplete makes an index shard a shard.Derived.
+func (m *machine) MarkIncomplete() { m.replicated.MarkIncomplete() }

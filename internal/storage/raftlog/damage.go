@@ -87,6 +87,12 @@ func (l *Log) strand() {
 	}
 }
 
+// DropStranded ends the log for good at its first lost entry.
+func (l *Log) DropStranded() {
+	l.abandonStranded()
+	l.Summarize()
+}
+
 func (l *Log) abandonStranded() { l.stranded, l.fetched = nil, nil }
 
 // anySlot returns an entry's slot, stranded or not. Of the base it has only the term, and beyond the log nothing.

@@ -220,3 +220,68 @@ func FuzzRecovery(f *testing.F) {
 		}
 	})
 }
+
+// The same for many logs, which are evacuated, reset and removed, and for any bytes. None may be lost or come back unnoticed.
+func FuzzRecoveryOfManyLogs(f *testing.F) {
+	for i := range 120 {
+		f.Add(uint8(i%4), uint8(i), uint16(i*i*11), []byte{byte(i), 0xff}, i%5 == 0)
+	}
+	f.Fuzz(func(t *testing.T, seed, file uint8, offset uint16, damage []byte, cut bool) {
+		r := newRig(t, uint64(seed))
+		for i := range uint64(80) {
+			r.reclaim()
+			r.change(i % logIDs)
+			r.change(i % logIDs)
+			r.submit(i % lanes)
+			mustSync(t, r.store)
+		}
+		r.store.RecordEnd()
+		segments := r.store.mu.segments
+		name := r.store.directory.name(segments[int(file)%len(segments)].number, segmentSuffix)
+		b := readFile(t, r.fs, name)
+		from := int(offset) % len(b)
+		copy(b[from:], damage)
+		if cut {
+			b = b[:from]
+		}
+		writeFile(t, r.fs, name, b)
+
+		s := mustOpen(t, config(r.fs))
+		if len(s.Damage()) == 0 && !readAll(t, s).equal(r.submitted[r.durable]) {
+			t.Fatal("recovered a state that it should not have, and reports no damage")
+		}
+	})
+}
+
+func TestALostEndIsReportedAtEveryStart(t *testing.T) {
+	for name, harm := range map[string]func(s *Store, last string, content []byte){
+		"cut":     func(s *Store, last string, content []byte) { writeFile(t, s.directory.fs, last, content[:1500]) },
+		"deleted": func(s *Store, last string, _ []byte) { must(t, s.directory.fs.Remove(last)) },
+		"zeroed after it was recorded": func(s *Store, last string, content []byte) {
+			s.RecordEnd()
+			clear(content[s.mu.tail.offset()-100:])
+			writeFile(t, s.directory.fs, last, content)
+		},
+		"known only to the owner": func(s *Store, _ string, _ []byte) { must(t, mustOpen(t, config(s.directory.fs)).NoteLostEnd()) },
+		"another owner's": func(s *Store, last string, _ []byte) {
+			other := config(vfs.NewMem())
+			other.Owner = 7
+			fill(t, mustOpen(t, other), 30)
+			writeFile(t, s.directory.fs, last, readFile(t, other.FS, last))
+		},
+	} {
+		cfg := config(vfs.NewMem())
+		s := fill(t, mustOpen(t, cfg), 30).store
+		last := s.directory.name(s.syncer.active.number, segmentSuffix)
+		harm(s, last, readFile(t, cfg.FS, last))
+		for start := range 3 {
+			again := mustOpen(t, cfg)
+			if len(again.Damage()) == 0 || !again.Logs()[0].Doubtful() {
+				t.Fatalf("%s: start %d finds nothing", name, start)
+			}
+			// A node's first write comes before its replicas have noted their losses.
+			summarize(t, again.NewWriter().Create(uint64(2+start)))
+			again.RecordEnd()
+		}
+	}
+}

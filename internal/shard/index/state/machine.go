@@ -91,6 +91,9 @@ func (m *Machine) Apply(command []byte) any {
 	return nil
 }
 
+// MarkIncomplete has the index rebuilt, as if the shard had fallen off a change log.
+func (m *Machine) MarkIncomplete() { m.saved.Lost = true }
+
 func (m *Machine) define(table *api.Table) {
 	if m.Defined() {
 		return

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Nobody can give a shard's only replica back what it has lost. It stops the node, until an operator accepts
+// the loss. It then goes on from its state and from its log up to the first hole, in a new era, as a shard
+// does whose majority was given up. So no version or id is used twice, and indexes that knew more are rebuilt.
+
+func (s *Set) holdsOnlyCopy(shard uint32) bool { return len(s.View().Shard(shard).GetMembers()) == 1 }
+
+// mustBeRepairable stops the node before the loss is noted in the log, so every start finds the same.
+func (s *Set) mustBeRepairable(shard uint32) {
+	if s.holdsOnlyCopy(shard) && !s.AcceptLoss {
+		s.Fatal(fmt.Errorf("the only replica of shard %d has lost part of its log or state; keep the data directory, and restore a backup, "+
+			"or copy the directory and start the node once with --accept-data-loss, which goes on without what is lost", shard))
+	}
+}
+
+func (r *replica) goOnAlone() {
+	r.set.mustBeRepairable(r.shard)
+	plan := r.set.View().Shard(r.shard)
+	if r.applied.Index <= 1 && len(r.applied.Group.Voters) != 1 {
+		r.meta.Founders = &wire.Group{Voters: plan.Members, Index: 1}
+		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders}
+		r.log.Reset(1, 1)
+	}
+	r.log.DropStranded()
+	loss := "its latest changes may be lost"
+	if r.log.LastIndex() <= 1 {
+		loss = "all that it held is lost"
+	}
+	r.noteDamage("the only replica of a shard goes on by the operator's word; "+loss,
+		"kind", plan.Kind, "table", r.set.View().Table(plan.Table).GetName(), "kept_through", r.log.LastIndex())
+	if derived, ok := r.machine.(shard.Derived); ok {
+		derived.MarkIncomplete()
+	}
+	// The state must be durable before the log stops showing the loss.
+	r.unsaved = true
+	r.save()
+	r.set.Engine.Flush()
+	r.markWhole()
+	r.meta.Vector, r.meta.NormalIn = rejoin.WithNewEra(r.meta.Vector), 0
+	r.log.SetMeta(wire.Encode(r.meta))
+}

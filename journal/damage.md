@@ -22,8 +22,16 @@ An entry from before a gap may have been replaced in it. It stands if it was com
 The others are fetched, and the entries after them are kept meanwhile, out of Raft's sight. Any replica lends them if it has the next entry with the same term. That
 needs no leader, which matters: two replicas with holes, and a third that was away, could not elect one.
 
-The files cannot tell a damaged last frame, or a truncated last segment, from a torn write. The marker in the machine's memory can, since it holds the last synced position. After a
-reboot such a log is an old disk, and is handled as one.
+A segment cannot tell a lost end from a torn write. The marker in the machine's memory can, but not after a reboot, and two such logs then lost acknowledged writes.
+
+| Option | Why not, or why |
+|---|---|
+| Ask the third replica | It knows of no entry beyond its own log, and the case arises only when it was away. |
+| Record the position with every frame | A second page for every sync, and it is still one frame behind. |
+| Give each segment its full size at once | It shows a cut, but not a deleted or zeroed end. |
+| **A file beside the log** | It gets the last segment's size whenever that changes, and the position once a second and at a stop. That is one more sync for each MiB while the log first grows, then one for each segment, and one a second that no write waits for. |
+
+Only frames of the last second that are spoiled in place still look like an old disk.
 
 ## The engine
 
@@ -39,6 +47,9 @@ reboot such a log is an old disk, and is handled as one.
 The restart rule lets no two damaged replicas vouch for each other. A replica that has lost only entries or state still knows where its log ended. If a sound
 replica's log is as up to date as that, nothing can have been on the two alone, and they go on without an operator.
 
+A damaged replica must not vouch for an old disk either, and any machine that has rebooted may have one. To wait whenever the two meet would need an operator after every
+loss of power that also harms a disk. So they wait only on evidence: an entry that the damaged one knew to be committed is in no log. `docs/promises.md` says what that leaves.
+
 ## What the tests found
 
 The simulation now flips bits in, cuts and deletes the log's files, sets the engine back, drops spaces, and mixes logs, engines and views of different ages. `chaos` does the same to every kind of real file.
@@ -48,6 +59,6 @@ The simulation now flips bits in, cuts and deletes the log's files, sets the eng
   The commit index is now restored up to the last change but one.
 - Our first rule marked every replica that was created after any gap as damaged. Four of 1,000 schedules then waited for ever, on shards that had never held anything.
 - A log that outlasts its state's term was drawn in only 1 of 200 schedules aimed at it, since a leader has two entries in flight and our records are small. The fault now adds the long unsent end that large writes leave.
-- Keeping entries that a gap may have replaced was not caught by 600 schedules of damage. `FuzzRecovery` catches it with its fixed seeds.
+- Keeping entries that a gap may have replaced was not caught by 600 schedules of damage. A fault now aims at the frame that replaces them, and seed 56 caught it.
 
-**Not done.** A shard with one replica cannot go on after it has lost something, even by an operator's word. Nothing reads the Raft log in the background, so damage there is found at a start or when a follower needs the entry.
+**Not done.** A shard with one replica loses all its state to one bad block, unless its log still reaches back to the start. Nothing reads the Raft log in the background, so damage there is found at a start or when a follower needs the entry.

@@ -12,7 +12,7 @@ import (
 // fileKinds are patterns for every kind of file that a node keeps. The larger kinds are drawn more often.
 var fileKinds = []string{
 	"log/*.log", "log/*.log", "log/*.log", "data/*.sst", "data/*.sst", "data/*.sst", "data/MANIFEST-*", "data/MANIFEST-*",
-	"log/*.first", "data/copy-of-*", "data/OPTIONS-*", "data/marker.*", "identity.json", "identity.json.copy", "view", "view.copy",
+	"log/*.first", "log.end", "data/copy-of-*", "data/OPTIONS-*", "data/marker.*", "identity.json", "identity.json.copy", "view", "view.copy",
 }
 
 const sectorBytes = 4 << 10
@@ -40,7 +40,12 @@ func (n *nemesis) damageFiles() (string, func()) {
 		// Nothing can repair a file whose copy is lost too.
 		if original := strings.TrimSuffix(kind, ".copy"); len(files) > 0 && !harmed[original] {
 			harmed[original] = true
-			did = append(did, n.harm(files[n.aim.IntN(len(files))]))
+			file := files[n.aim.IntN(len(files))]
+			if how != "running" && n.aim.IntN(4) == 0 {
+				did = append(did, n.misplace(file, i, kind))
+			} else {
+				did = append(did, n.harm(file))
+			}
 		}
 	}
 	n.Revive(i)
@@ -50,6 +55,19 @@ func (n *nemesis) damageFiles() (string, func()) {
 		}
 		n.reviveDamaged(i)()
 	}
+}
+
+// misplace overwrites a node's file with a sound one of the same kind from another node.
+func (n *nemesis) misplace(path string, owner int, kind string) (did string) {
+	other := (owner + 1) % len(n.Cluster.Nodes())
+	files, _ := filepath.Glob(filepath.Join(n.Cluster.Nodes()[other].Dir, kind))
+	if len(files) == 0 {
+		return n.harm(path)
+	}
+	source := files[n.aim.IntN(len(files))]
+	content, _ := os.ReadFile(source) // If it has just been deleted, the file is emptied.
+	n.complain(os.WriteFile(path, content, 0o600))
+	return fmt.Sprintf("put %s of %s in the place of %s", filepath.Base(source), name(other), filepath.Base(path))
 }
 
 // harm changes a file in place. A running node may have deleted it meanwhile, which does no harm.

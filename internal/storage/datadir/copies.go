@@ -19,7 +19,7 @@ func (f *Dir) replaceTwice(name string, data []byte) error {
 	return f.replace(name+copySuffix, data)
 }
 
-// readEither offers a file to accept, and if need be its copy. It then makes the two the same.
+// readEither offers a file's copy to accept, then the file, and if need be the copy again. It then makes the two the same.
 func (f *Dir) readEither(name string, accept func([]byte) bool) error {
 	original, originalErr := os.ReadFile(f.path(name))
 	second, secondErr := os.ReadFile(f.path(name + copySuffix))

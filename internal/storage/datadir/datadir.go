@@ -135,11 +135,16 @@ func (f *Dir) SaveView(whole *api.Delta) error {
 // LoadView returns what SaveView last saved.
 func (f *Dir) LoadView() (*api.Delta, error) {
 	var whole *api.Delta
+	var newest uint64 // The original is never the older of the two.
 	err := f.readEither(viewFile, func(data []byte) bool {
 		end := len(data) - checksumSize
 		whole = &api.Delta{}
-		return end >= 0 && xxhash.Sum64(data[:end]) == binary.BigEndian.Uint64(data[end:]) &&
-			whole.UnmarshalVTUnsafe(data[:end]) == nil && whole.Cluster == f.Cluster
+		sound := end >= 0 && xxhash.Sum64(data[:end]) == binary.BigEndian.Uint64(data[end:]) &&
+			whole.UnmarshalVTUnsafe(data[:end]) == nil && whole.Cluster == f.Cluster && whole.Version >= newest
+		if sound {
+			newest = whole.Version
+		}
+		return sound
 	})
 	if err != nil {
 		return nil, fmt.Errorf("directory %s: %w", f.dir, err)
@@ -167,6 +172,8 @@ func (f *Dir) load(name string) error {
 		return f.create(name)
 	}
 	var otherFormat uint32
+	var otherName string
+	var joined bool // The original is never the older of the two.
 	err := f.readEither(identityFile, func(text []byte) bool {
 		f.Identity = Identity{}
 		err := json.Unmarshal(text, &f.Identity)
@@ -174,15 +181,23 @@ func (f *Dir) load(name string) error {
 		if !known {
 			otherFormat = max(otherFormat, f.Format)
 		}
-		return err == nil && known && f.Checksum == f.sum()
+		if err != nil || !known || f.Checksum != f.sum() || joined && f.Blank() {
+			return false
+		}
+		if f.Name != name {
+			otherName = f.Name
+			return false
+		}
+		joined = !f.Blank()
+		return true
 	})
 	switch {
 	case err != nil && otherFormat != 0:
 		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only %v", otherFormat, version.Known)
+	case err != nil && otherName != "":
+		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", otherName, name)
 	case err != nil:
 		return err
-	case f.Name != name:
-		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", f.Name, name)
 	case !f.Blank() && !f.has(dataDir):
 		f.Damage = append(f.Damage, fmt.Errorf("%s is missing or empty", f.DataDir()))
 	}

@@ -149,3 +149,25 @@ func TestRefusals(t *testing.T) {
 		})
 	}
 }
+
+func TestASoundFileInTheWrongPlaceDoesNotOverwriteTheCopy(t *testing.T) {
+	dir, identity := joined(t)
+	other := t.TempDir()
+	f, err := Open(other, "b")
+	must(t, err)
+	f.Cluster = identity.Cluster
+	must(t, f.SaveView(&api.Delta{Cluster: identity.Cluster, Version: 2}))
+	f.Close()
+	for _, name := range []string{"identity.json", "view"} {
+		must(t, os.Rename(filepath.Join(other, name), filepath.Join(dir, name)))
+	}
+
+	f, err = Open(dir, "a")
+	must(t, err)
+	defer f.Close()
+	view, err := f.LoadView()
+	must(t, err)
+	if f.Identity != identity || view.Version != 3 || len(f.Damage) != 2 {
+		t.Errorf("got %+v at version %d, after finding %v", f.Identity, view.Version, f.Damage)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -134,10 +135,15 @@ func (r *repair) finishSalvage() error {
 }
 
 func (r *repair) copySpaces(to *Engine) error {
-	from, err := pebble.Open(r.Dir, &pebble.Options{
-		FS: r.FS, ReadOnly: true, DisableWAL: true, DisableConsistencyCheck: true, Logger: logger{to},
+	options := pebble.Options{
+		FS: r.FS, ReadOnly: true, DisableWAL: true, Logger: logger{to},
 		EventListener: &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
+	}
+	from, err := pebble.Open(r.Dir, options.Clone())
+	if err != nil {
+		options.FS, options.DisableConsistencyCheck = withoutMisfits{r.FS, err.Error()}, true
+		from, err = pebble.Open(r.Dir, &options)
+	}
 	if err != nil {
 		r.Log.Error("none of the data can be read", "error", err.Error())
 		return nil
@@ -152,6 +158,21 @@ func (r *repair) copySpaces(to *Engine) error {
 		}
 	}
 	return from.Close()
+}
+
+// withoutMisfits refuses to open the tables that have another size than the MANIFEST says. Such a file may be a sound
+// table that belongs elsewhere, and the keys of the right one would then be missed with no error.
+type withoutMisfits struct {
+	vfs.FS
+	// complaint is that of Pebble's consistency check, which has no other way to name them.
+	complaint string
+}
+
+func (f withoutMisfits) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.Contains(f.complaint, "size mismatch ("+path+")") {
+		return nil, fmt.Errorf("%s is %w: it has the wrong size", path, ErrCorrupt)
+	}
+	return f.FS.Open(path, options...)
 }
 
 // nextSpace returns the first space from an id on that begins with a readable key.

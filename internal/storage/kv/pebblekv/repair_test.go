@@ -136,3 +136,23 @@ func TestAnEngineThatCannotBeReadIsSetAsideAndNotDeleted(t *testing.T) {
 	}
 	must(t, e.Close())
 }
+
+// Such a table has sound checksums, and none of the keys that it should have.
+func TestATableInAnothersPlaceLeavesNoSpaceInPart(t *testing.T) {
+	dir := written(t)
+	e, err := Open(Config{Dir: dir})
+	must(t, err)
+	space := e.Space(spaceIDs[0])
+	space.Delete(fmt.Appendf(nil, "%06d", 0))
+	space.Set([]byte("later"), []byte("than the rest"))
+	space.Commit()
+	must(t, e.Close())
+
+	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	other, err := os.ReadFile(tables[1])
+	must(t, err)
+	must(t, os.WriteFile(tables[0], other, 0o600))
+	if spaces, _ := survivors(t, dir); !slices.Equal(spaces, spaceIDs[4:]) {
+		t.Errorf("%x are left", spaces)
+	}
+}

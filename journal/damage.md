@@ -39,7 +39,7 @@ Only frames of the last second that are spoiled in place still look like an old 
 - *The MANIFEST* is written twice. Going back is now harmless to answers, but Pebble also deletes every later table, so one bit would cost a node all its replicas.
 - *A bad table.* Cutting the damaged range out in place needs no room, but destroys what may be a last copy, and leaves bad blocks that only a later compaction reads.
   We copy every space that can be read into a new engine, and set the old one aside. For 974 MiB in 32 spaces that took 3.9 and 4.4 s on a busy machine, with the files in the page cache, and 31 spaces survived.
-  It needs room for a second copy, and the node is down meanwhile. A node without that room stops until it has it.
+  The node is down meanwhile. That first needed room for a second copy, so one bit stopped any node whose disk was half full. Each old table now goes as soon as all that it holds is copied.
 - *While running.* A failed read can be anywhere in a replica's work, so the process replaces itself, and the start does the repair. There is then one path to test.
 
 ## Two damaged replicas

@@ -10,7 +10,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"strings"
+	"regexp"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,11 +22,14 @@ import (
 // one leaves a note, and the next Open salvages. It copies each space that can be read from end to
 // end into a new engine, and sets the old one aside. A space is thus whole or absent, never in part.
 //
-// The note moves with the old files, so a crash before that begins the salvage again. After it, Dir is
-// missing until the new engine has been given its name, which the next Open would then do.
+// A disk may have no room for two engines, so each old table is deleted once all that it holds has been
+// copied. Only those that touch a damaged space are left. A second note says how far the copy has got, and is
+// durable before any table goes, so a crash goes on from there. The notes move with the old files. After that,
+// Dir is missing until the new engine has been given its name, which the next Open would then do.
 
 const (
 	damagedFile = "DAMAGED"
+	copiedFile  = "COPIED"
 	newSuffix   = ".new"
 )
 
@@ -41,7 +45,7 @@ func Open(cfg Config) (*Engine, error) {
 	if errors.Is(err, ErrCorrupt) {
 		r.damage = append(r.damage, err)
 		if err := r.salvage(); err != nil {
-			return nil, fmt.Errorf("salvaging the data in %s, which needs room for a copy of it: %w", cfg.Dir, err)
+			return nil, fmt.Errorf("salvaging the data in %s, which needs room for a copy of its largest shard: %w", cfg.Dir, err)
 		}
 		e, err = r.open()
 	}
@@ -87,6 +91,9 @@ func (r *repair) open() (*Engine, error) {
 	if note, err := readFile(r.FS, r.path(damagedFile)); err == nil {
 		return nil, fmt.Errorf("the last run found the data %w: %s", ErrCorrupt, note)
 	}
+	if r.exists(r.path(copiedFile)) {
+		return nil, fmt.Errorf("the last run did not finish salvaging the data, which is %w", ErrCorrupt)
+	}
 	e, err := open(r.Config, func(*pebble.Options) {})
 	// Pebble has no kind of error for a table that is missing or has another size. What the system did not refuse is damage.
 	var refusal syscall.Errno
@@ -102,6 +109,9 @@ func (r *repair) salvage() error {
 	fresh.Dir += newSuffix
 	to, err := open(fresh, func(*pebble.Options) {})
 	if err != nil {
+		if errors.Is(err, ErrCorrupt) { // The next start begins anew.
+			err = errors.Join(err, r.FS.RemoveAll(r.path(copiedFile)))
+		}
 		return err
 	}
 	err = r.copySpaces(to)
@@ -122,10 +132,10 @@ func (r *repair) salvage() error {
 	return r.finishSalvage()
 }
 
-// finishSalvage puts a new engine in its place, or deletes one that a crash has left unfinished.
+// finishSalvage puts a new engine in its place, or deletes one that a crash has left with nothing that counts.
 func (r *repair) finishSalvage() error {
 	switch fresh := r.Dir + newSuffix; {
-	case !r.exists(fresh):
+	case !r.exists(fresh), r.exists(r.path(copiedFile)):
 		return nil
 	case r.exists(r.Dir):
 		return r.FS.RemoveAll(fresh)
@@ -135,48 +145,134 @@ func (r *repair) finishSalvage() error {
 }
 
 func (r *repair) copySpaces(to *Engine) error {
+	next := r.copiedBefore()
+	for _, id := range to.Spaces() {
+		if id >= next {
+			to.Drop(id)
+		}
+	}
+	// From soundFrom up to next, every read has succeeded.
+	for soundFrom, more := next, true; more; {
+		from, err := r.openDamaged(to)
+		if err != nil {
+			r.Log.Error("none of the data can be read", "error", err.Error())
+			return nil
+		}
+		var copied []string
+		for more && len(copied) == 0 {
+			id, skipped, found := nextSpace(from, next)
+			if !found {
+				return from.Close()
+			}
+			if skipped {
+				soundFrom = id
+			}
+			next, more = id+1, id < math.MaxUint64
+			if err := copySpace(from, to, id); err != nil {
+				r.Log.Error("the state of a replica cannot be read", "space", id, "error", err.Error())
+				to.Drop(id)
+				soundFrom = next
+			} else if more {
+				copied = r.tablesWithin(from, soundFrom, id)
+			}
+		}
+		// A file gives its space back only once it is closed.
+		if err := errors.Join(from.Close(), r.deleteCopied(to, next, copied)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *repair) openDamaged(to *Engine) (*pebble.DB, error) {
 	options := pebble.Options{
 		FS: r.FS, ReadOnly: true, DisableWAL: true, Logger: logger{to},
 		EventListener: &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
-	from, err := pebble.Open(r.Dir, options.Clone())
+	db, err := pebble.Open(r.Dir, options.Clone())
 	if err != nil {
-		options.FS, options.DisableConsistencyCheck = withoutMisfits{r.FS, err.Error()}, true
-		from, err = pebble.Open(r.Dir, &options)
+		options.FS, options.DisableConsistencyCheck = withoutMisfits{r.FS, misfits(err)}, true
+		return pebble.Open(r.Dir, &options)
 	}
-	if err != nil {
-		r.Log.Error("none of the data can be read", "error", err.Error())
-		return nil
-	}
-	for id, ok := nextSpace(from, 0); ok; id, ok = nextSpace(from, id+1) {
-		if err := copySpace(from, to, id); err != nil {
-			r.Log.Error("the state of a replica cannot be read", "space", id, "error", err.Error())
-			to.Drop(id)
-		}
-		if id == math.MaxUint64 {
-			break
-		}
-	}
-	return from.Close()
+	return db, nil
 }
 
-// withoutMisfits refuses to open the tables that have another size than the MANIFEST says. Such a file may be a sound
-// table that belongs elsewhere, and the keys of the right one would then be missed with no error.
+// copiedBefore returns the space with which a salvage that was cut short goes on. Without a sound note it begins anew.
+func (r *repair) copiedBefore() (space uint64) {
+	note, _ := readFile(r.FS, r.path(copiedFile))
+	if len(note) != 16 || !bytes.Equal(note[:8], note[8:]) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(note)
+}
+
+// tablesWithin returns the files that are still there, and hold keys only of the spaces from first to last.
+func (r *repair) tablesWithin(db *pebble.DB, first, last uint64) (paths []string) {
+	levels, _ := db.SSTables() // Without options it reads nothing.
+	within := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		path := r.path(table.BackingSSTNum.String() + ".sst")
+		others, shared := within[path] // Several tables may be parts of one file.
+		lowest, highest := binary.BigEndian.Uint64(table.Smallest.UserKey), binary.BigEndian.Uint64(table.Largest.UserKey)
+		within[path] = first <= lowest && highest <= last && (others || !shared)
+	}
+	for path, copied := range within {
+		if copied && r.exists(path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func (r *repair) deleteCopied(to *Engine, next uint64, paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	to.Flush()
+	note := binary.BigEndian.AppendUint64(nil, next)
+	if err := errors.Join(syncDir(r.FS, r.FS.PathDir(r.Dir)), writeFile(r.FS, r.path(copiedFile), append(note, note...))); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := r.FS.Remove(path); err != nil {
+			return err
+		}
+	}
+	return syncDir(r.FS, r.Dir)
+}
+
+var misfitPattern = regexp.MustCompile(`\bL\d: (\d+): `)
+
+// misfits returns the tables that are missing, or have another size than the MANIFEST says.
+// Pebble names them only in the text of its consistency check's error.
+func misfits(complaint error) (names []string) {
+	for _, match := range misfitPattern.FindAllStringSubmatch(complaint.Error(), -1) {
+		names = append(names, match[1]+".sst")
+	}
+	return names
+}
+
+// withoutMisfits refuses to open some tables. One of the wrong size may be a sound table that belongs elsewhere,
+// and the keys of the right one would be missed with no error. It lists them all, or Pebble would describe no table.
 type withoutMisfits struct {
 	vfs.FS
-	// complaint is that of Pebble's consistency check, which has no other way to name them.
-	complaint string
+	names []string
 }
 
 func (f withoutMisfits) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.Contains(f.complaint, "size mismatch ("+path+")") {
-		return nil, fmt.Errorf("%s is %w: it has the wrong size", path, ErrCorrupt)
+	if slices.Contains(f.names, f.PathBase(path)) {
+		return nil, fmt.Errorf("%s is %w: it is missing, or has the wrong size", path, ErrCorrupt)
 	}
 	return f.FS.Open(path, options...)
 }
 
-// nextSpace returns the first space from an id on that begins with a readable key.
-func nextSpace(db *pebble.DB, from uint64) (id uint64, ok bool) {
+func (f withoutMisfits) List(dir string) ([]string, error) {
+	names, err := f.FS.List(dir)
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, f.names)))), err
+}
+
+// nextSpace returns the first space from an id on that begins with a readable key, and whether it had to pass damage for that.
+func nextSpace(db *pebble.DB, from uint64) (id uint64, skipped, ok bool) {
 	seek := func(at uint64) (readable bool) {
 		it, err := db.NewIter(&pebble.IterOptions{LowerBound: storedKey(nil, at, nil)})
 		if err != nil {
@@ -192,7 +288,7 @@ func nextSpace(db *pebble.DB, from uint64) (id uint64, ok bool) {
 	bad, good := from, from
 	for step := uint64(1); !seek(good); step += step/8 + 1 {
 		if good == math.MaxUint64 {
-			return 0, false
+			return 0, true, false
 		}
 		bad, good = good, good+min(step, math.MaxUint64-good)
 	}
@@ -204,7 +300,7 @@ func nextSpace(db *pebble.DB, from uint64) (id uint64, ok bool) {
 		}
 	}
 	readable := seek(good)
-	return id, ok && readable
+	return id, good != from, ok && readable
 }
 
 func copySpace(from *pebble.DB, to *Engine, id uint64) error {

@@ -9,7 +9,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 const spaceKeys = 3000
@@ -154,5 +159,68 @@ func TestATableInAnothersPlaceLeavesNoSpaceInPart(t *testing.T) {
 	must(t, os.WriteFile(tables[0], other, 0o600))
 	if spaces, _ := survivors(t, dir); !slices.Equal(spaces, spaceIDs[4:]) {
 		t.Errorf("%x are left", spaces)
+	}
+}
+
+// The power fails before each change to the disk in turn.
+func TestASalvageNeedsLittleRoomAndSurvivesACrashAtEveryStep(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	cfg := Config{FS: disk, Dir: "/data", Log: slog.New(slog.DiscardHandler), MemoryBytes: minMemoryBytes}
+	e, err := Open(cfg)
+	must(t, err)
+	for _, id := range spaceIDs {
+		filler := e.Fill(id)
+		for key := range spaceKeys {
+			filler.Add(fmt.Appendf(nil, "%06d", key), []byte("value"))
+		}
+		filler.Flush()
+	}
+	must(t, e.Close())
+	tables := func(disk vfs.FS, dirs ...string) (paths []string) {
+		for _, dir := range dirs {
+			names, _ := disk.List(dir)
+			for _, name := range slices.Sorted(slices.Values(names)) {
+				if strings.HasSuffix(name, ".sst") {
+					paths = append(paths, dir+"/"+name)
+				}
+			}
+		}
+		return paths
+	}
+	must(t, writeFile(disk, tables(disk, "/data")[1], []byte("rot")))
+
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	cfg.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			if held := tables(disk, "/data", "/data.new", "/data.damaged/first"); len(held) > len(spaceIDs)+1 {
+				t.Errorf("the disk holds %v", held)
+			}
+			rng := rand.New(rand.NewPCG(uint64(len(crashes)), 0))
+			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng}))
+		}
+		return nil
+	}))
+	e, err = Open(cfg)
+	must(t, err)
+	must(t, e.Close())
+
+	for step, crashed := range crashes {
+		cfg.FS = crashed
+		e, err := Open(cfg)
+		must(t, err)
+		keys := 0
+		for _, id := range e.Spaces() {
+			e.Space(id).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })
+		}
+		if !slices.Equal(e.Spaces(), slices.Delete(slices.Clone(spaceIDs), 1, 2)) || keys != (len(spaceIDs)-1)*spaceKeys {
+			t.Fatalf("after a crash at step %d, %x are left with %d keys", step, e.Spaces(), keys)
+		}
+		must(t, e.Close())
+	}
+	if kept := tables(disk, "/data.damaged/first"); len(kept) != 1 {
+		t.Errorf("%v are kept, and only one is damaged", kept)
 	}
 }

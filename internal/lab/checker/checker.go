@@ -116,7 +116,7 @@ type checker struct {
 	tables  []*table
 	indexes []*index
 	tokens  map[string]tokenWrite
-	reused  map[string]bool // request ids
+	reused  map[string]*history.Op // by request id
 }
 
 // History checks every promise. It does not change the history.
@@ -159,7 +159,7 @@ func (c *checker) sortOut() {
 	c.reused = reusedIDs(c.ops)
 	for _, op := range c.ops {
 		t, x := c.table(op.Table), c.index(op.Table, op.Index)
-		if fault := malformed(op, t, x, c.reused[op.RequestID]); fault != "" {
+		if fault := malformed(op, t, x, c.sharesID(op)); fault != "" {
 			c.violate(Contract, op, "%s", fault)
 			continue
 		}

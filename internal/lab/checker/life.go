@@ -122,19 +122,25 @@ func outcome(write *history.Op, old history.Record) (history.Record, bool) {
 // request id is no try of it, and must not get its answer.
 func content(write *history.Op) string { return fmt.Sprint(write.Kind, write.Fields, write.Remove) }
 
-// reusedIDs returns the request ids under which different writes were sent.
-func reusedIDs(ops []*history.Op) map[string]bool {
-	first, reused := map[string]*history.Op{}, map[string]bool{}
+// reusedIDs returns the request ids under which different writes were sent, each with the first try of the second write.
+func reusedIDs(ops []*history.Op) map[string]*history.Op {
+	first, reused := map[string]*history.Op{}, map[string]*history.Op{}
 	for _, op := range ops {
 		switch earlier := first[op.RequestID]; {
 		case op.RequestID == "":
 		case earlier == nil:
 			first[op.RequestID] = op
-		case content(earlier) != content(op):
-			reused[op.RequestID] = true
+		case reused[op.RequestID] == nil && content(earlier) != content(op):
+			reused[op.RequestID] = op
 		}
 	}
 	return reused
+}
+
+// sharesID reports whether two different writes had been sent under a try's request id by its end.
+func (c *checker) sharesID(try *history.Op) bool {
+	second := c.reused[try.RequestID]
+	return second != nil && second.Sent <= try.Done
 }
 
 // joinTries makes one write of the tries under each request id. It began with

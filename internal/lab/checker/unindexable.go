@@ -64,7 +64,7 @@ func (c *checker) checkInvalid() {
 		for _, l := range t.lives {
 			for _, w := range l.refused {
 				refusable := func(old history.Record) bool { return c.mayRefuse(t, w, old) }
-				if w.Failure == history.Invalid && !c.reused[w.RequestID] && !l.may(w.Sent, w.Done, refusable) {
+				if w.Failure == history.Invalid && !c.sharesID(w) && !l.may(w.Sent, w.Done, refusable) {
 					c.violate(Contract, w, "a valid write must not get this error%s", c.timeline(l, w.Sent, w.Done))
 				}
 			}

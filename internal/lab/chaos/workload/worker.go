@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -28,7 +29,7 @@ type worker struct {
 	doubts []doubt
 	// heldUp are first tries that their retries have overtaken. They arrive at the end of the
 	// run: after their results have expired, if it is long or the nodes' --request-retention is short.
-	heldUp []doubt
+	heldUp []*heldUpTry
 	// tokens are those of its last writes to orders.
 	tokens []string
 	// account is the last one that it signed up.
@@ -38,6 +39,12 @@ type worker struct {
 type doubt struct {
 	req  *api.WriteRequest
 	sent time.Duration
+}
+
+type heldUpTry struct {
+	doubt
+	// decided says that a retry has had a final answer.
+	decided bool
 }
 
 // mix gives each piece of work its share, in hundredths.
@@ -129,10 +136,10 @@ func (k *worker) write(req *api.WriteRequest) *history.Op {
 		req.RequestId = fmt.Appendf(nil, "%x", k.rng.Uint64())
 	}
 	if req.Op == api.WriteRequest_PUT && len(k.heldUp) < maxHeldUp && k.chance(5) {
-		k.heldUp = append(k.heldUp, doubt{req.CloneVT(), k.now()})
+		k.heldUp = append(k.heldUp, &heldUpTry{doubt: doubt{req.CloneVT(), k.now()}})
 		req.Retry = true
 	}
-	op := k.Write(req)
+	op := k.try(req)
 	abandon := op.Failure == history.Unknown && k.chance(3) && k.abandoned.Add(1) <= maxAbandoned
 	if (op.Failure == history.Unknown && !abandon) || (op.Failure == "" && k.chance(3)) {
 		req.Retry = true
@@ -147,10 +154,19 @@ func (k *worker) write(req *api.WriteRequest) *history.Op {
 	return op
 }
 
+// try sends one try, and notes whether that decides a write whose first try is held up.
+func (k *worker) try(req *api.WriteRequest) *history.Op {
+	op := k.Write(req)
+	for _, held := range k.heldUp {
+		held.decided = held.decided || op.Answered() && bytes.Equal(held.req.RequestId, req.RequestId)
+	}
+	return op
+}
+
 func (k *worker) retry() {
 	d := k.doubts[0]
 	k.doubts = k.doubts[1:]
-	if k.now()-d.sent < retryWindow && k.Write(d.req).Failure == history.Unknown {
+	if k.now()-d.sent < retryWindow && k.try(d.req).Failure == history.Unknown {
 		k.doubts = append(k.doubts, d)
 	}
 }
@@ -163,7 +179,11 @@ func (k *worker) resolve() {
 	for _, try := range k.heldUp {
 		late := *k.Caller
 		late.Record = func(op *history.Op) {
-			op.Sent = try.sent // It has been on its way since then.
+			if try.decided && op.Answered() {
+				op.Retry = true // It must repeat that answer, where a first try's refusal may speak only of itself.
+			} else {
+				op.Sent = try.sent // It has been on its way since then.
+			}
 			k.Record(op)
 		}
 		late.Write(try.req)

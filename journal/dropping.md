@@ -31,10 +31,41 @@ None of these differs in the cost of a read or a write, except the second, so we
 - **API keys** have no log to fence: each node judges by its own copy. So a revocation waits until every node has saved it, and otherwise names those that have not.
   A node that is restored from an old disk still accepts the key until it hears from the catalog.
 
+- **One base shard's word was not enough.** A review found that one base shard could take a duplicate while another, which had not heard, still vouched for a stranded follower's hit.
+  The lookup then named one owner of two. So a base shard stops vouching when it logs that the build is retiring, and none drops the build until all have logged that.
+
+## Why a drop cannot end during the partition
+
+We asked again whether a drop could succeed once each shard has either logged its fence or provably stopped. For a table it cannot. To a majority of a base shard that is cut off, a run with a drop
+and a run without one look the same. It must then refuse in both: at once, which puts the catalog into every read and write, or after a time, which is a lease, and keys may not lean on clocks.
+Either way the tables would stop when the catalog does.
+
+For a unique index it could. Only a miss is answered without a base shard, so a miss would need a base shard's word too: by one more round trip each time, or by a lease.
+The drop would then wait for base shards alone. But every lookup of an unknown email would pay that trip or lean on clocks, and fail whenever its index shard reaches no base shard, for the sake of a rare command.
+We did not build or measure it.
+
+## Request ids outlive their table
+
+A try names its table by name. We first let results go with their table, so a write that was retried or held up across a re-creation took effect twice, and we had the checker allow that.
+
+| Option | |
+|---|---|
+| The table's id in each try | The Go client does that within a call. A caller by HTTP whose reply was lost has no id to give. |
+| Refuse ids that are older than the table | Leans on the callers' clocks, and does nothing for ids of their own. |
+| Keep the old shards, and ask them | The new table would depend on shards that were dropped to be rid of them. |
+| Hand over all results | Ten minutes of a busy table are millions. |
+| **Hand over a digest** | Chosen. Each base shard reports one with its fence, the catalog keeps their union, and the next table's first definition carries it. |
+
+The digest lists the newest 4,096 timestamps and joins older ones into spans, so it covers every timestamped id. Spans alone would have refused the new writes of any client whose clock is a little slow.
+It also lists 4,096 hashes of callers' own ids. If there were more, every retry under such an id that finds no result is `outcome_unknown`, for as long as the old table would have kept its results.
+Ids that were retried are in a second set of the same form, and for those first tries are refused as well. A table whose name is new pays one comparison with nil for each write. Another pays a binary search, and for an id of the caller's own a hash.
+
+Two things remain, and both come from bounding the digest: no summary of fixed size tells arbitrary old ids from new ones, and refusing every first try would make the new table useless.
+If more than 4,096 ids without a timestamp were ever retried under one name, the first try of an unlisted one, held up across both the drop and the creation, is taken for a new write.
+And a name's digest goes after 4,096 later drops. Besides, a shard that was given up reports nothing, so retries of its writes are refused and its late first tries are not.
+
 ## What is left
 
-- Results of request ids go with their table. A write that the old table took, and that is retried or held up until the name has been used again, is written to the new table too.
-  The Go client refuses that within one call. Across calls it would take the table's id in the retry, which a caller whose reply was lost does not have. The checker allows it.
 - While the base shards log an index's removal one by one, one may accept a shared value and another later refuse one. Both answers are true of the records, and the drop is not yet acknowledged.
 - An index cannot be dropped while a base shard of its table has no copy left. The table can.
 

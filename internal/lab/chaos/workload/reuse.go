@@ -18,6 +18,8 @@ const (
 	trialKeys  = 6
 	// trialEmails makes a unique index refuse some writes, and fail some builds.
 	trialEmails = 12
+	// maxRepeatable bounds the writes that a visitor keeps, to send them again.
+	maxRepeatable = 100
 )
 
 // Trial is a table and an index that are dropped and created again under the same
@@ -125,6 +127,8 @@ func (t *Trial) call(k *worker) {
 		k.Query(&api.QueryRequest{Table: t.Table, Index: TrialIndex, Match: email.Encode(), Tokens: k.tokens})
 	case n >= 35:
 		k.Get(t.Table, record{"id": id})
+	case n >= 32 && len(k.acknowledged) > 0: // By now another table may have the name.
+		k.Write(k.acknowledged[k.rng.IntN(len(k.acknowledged))])
 	case len(k.doubts) > 0:
 		k.retry()
 	default:
@@ -136,6 +140,8 @@ func (t *Trial) call(k *worker) {
 		switch op := k.Write(req); op.Failure {
 		case "":
 			k.tokens = []string{op.Token}
+			req.Retry = true
+			k.acknowledged = append(k.acknowledged[max(0, len(k.acknowledged)-maxRepeatable):], req)
 		case history.Unknown:
 			req.Retry = true
 			k.doubts = append(k.doubts, doubt{req, op.Sent})

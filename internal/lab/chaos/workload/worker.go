@@ -30,6 +30,8 @@ type worker struct {
 	// heldUp are first tries that their retries have overtaken. They arrive at the end of the
 	// run: after their results have expired, if it is long or the nodes' --request-retention is short.
 	heldUp []*heldUpTry
+	// acknowledged are writes to a Trial, which it may send again as if their replies had been lost.
+	acknowledged []*api.WriteRequest
 	// tokens are those of its last writes to orders.
 	tokens []string
 	// account is the last one that it signed up.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -10,11 +11,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A batch that grew beyond this is not kept for reuse.
+// A batch that grows beyond this borrows its buffer, and gives it back once it is sent.
 const keepBatchBytes = 64 << 10
 
 // endpoint is a lane with its opening to the world. It gathers a turn's
@@ -39,6 +41,29 @@ type endpoint struct {
 type batch struct {
 	node  uint32
 	frame []byte
+	// borrowed, unless nil, is the buffer that frame is in.
+	borrowed *[]byte
+}
+
+// makeRoom spares the lane a fresh allocation for each large frame, which must be zeroed and often paged in.
+func (d *batch) makeRoom(size int) {
+	const headerBytes = 1 + binary.MaxVarintLen64
+	needed := len(d.frame) + headerBytes + size
+	if needed <= keepBatchBytes || needed <= cap(d.frame) {
+		return
+	}
+	larger := bufpool.Pool.Get(needed)
+	frame := append((*larger)[:0], d.frame...)
+	d.reset()
+	d.frame, d.borrowed = frame, larger
+}
+
+func (d *batch) reset() {
+	d.frame = d.frame[:0]
+	if d.borrowed != nil {
+		bufpool.Pool.Put(d.borrowed)
+		d.frame, d.borrowed = nil, nil
+	}
 }
 
 func newEndpoint(h *Host, owner sched.Owner) *endpoint {
@@ -84,11 +109,12 @@ func (p *endpoint) Send(node uint32, e *wire.Envelope) {
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
 	}
-	d.frame = appendEnvelope(d.frame, e)
+	size := e.SizeVT()
+	d.makeRoom(size)
+	d.frame = appendEnvelope(d.frame, e, size)
 }
 
-func appendEnvelope(frame []byte, e *wire.Envelope) []byte {
-	size := e.SizeVT()
+func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 	frame = protowire.AppendVarint(protowire.AppendTag(frame, 1, protowire.BytesType), uint64(size))
 	frame = slices.Grow(frame, size)[:len(frame)+size]
 	if _, err := e.MarshalToSizedBufferVT(frame); err != nil {
@@ -102,10 +128,7 @@ func (p *endpoint) flush() {
 		if d.node != 0 {
 			p.host.cfg.Network.Send(d.node, d.frame)
 		}
-		d.frame = d.frame[:0]
-		if cap(d.frame) > keepBatchBytes {
-			d.frame = nil
-		}
+		d.reset()
 	}
 	p.filled = p.filled[:0]
 	if len(p.local) > 0 {

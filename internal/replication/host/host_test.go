@@ -98,7 +98,7 @@ func (s *site) settle() {
 
 func (s *site) hears(from uint32, e *wire.Envelope) {
 	e.ToShard, e.FromShard = ownShard, ownShard
-	s.check(s.Receive(from, appendEnvelope(nil, e)))
+	s.check(s.Receive(from, appendEnvelope(nil, e, e.SizeVT())))
 }
 
 // shows checks the term that a replica shows with no lane's help, where 0 is none.
@@ -184,7 +184,7 @@ func TestANodeShowsNoTermForAReplicaThatItDoesNotHave(t *testing.T) {
 func TestAFrameWithAnUnknownEnvelopeIsRefused(t *testing.T) {
 	e := &wire.Envelope{ToShard: ownShard}
 	e.ProtoReflect().SetUnknown([]byte{0xC2, 0x3E, 0}) // An empty message in field 1000.
-	if err := newSite(t).Receive(2, appendEnvelope(nil, e)); !errors.Is(err, wire.ErrUnknown) {
+	if err := newSite(t).Receive(2, appendEnvelope(nil, e, e.SizeVT())); !errors.Is(err, wire.ErrUnknown) {
 		t.Errorf("got %v", err)
 	}
 }

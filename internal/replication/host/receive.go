@@ -122,7 +122,7 @@ func (h *Host) answerRounds(from uint32, envelopes []*wire.Envelope) []*wire.Env
 			if from == h.cfg.Node {
 				left = append(left, e)
 			} else {
-				answers = appendEnvelope(answers, e)
+				answers = appendEnvelope(answers, e, e.SizeVT())
 			}
 		}
 	}

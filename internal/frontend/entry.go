@@ -21,7 +21,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // Every call enters here, by gRPC or by HTTP. Its caller is noted in its context
@@ -141,7 +140,7 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 		if err == nil {
 			defer limits.ReservationOf(ctx).Release()
 			w.Header().Del("Connection")
-			err = reserveBody(r, limits.ReservationOf(ctx))
+			ctx, err = s.admitBody(ctx, r)
 		}
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline: give an API key as the password"`)
@@ -154,28 +153,38 @@ func (s *Server) guard(right api.Grant_Right, next http.HandlerFunc) http.Handle
 	}
 }
 
-// reserveBody makes room for a request's body. One whose length is not announced is read here, as far as there is room.
-func reserveBody(r *http.Request, memory *quota.Reservation) error {
+// admitBody makes room for a request's body, and has a large lookup wait before it is read, since to read and
+// decode it is most of its cost. A body whose length is not announced is read here, as far as there is room.
+func (s *Server) admitBody(ctx context.Context, r *http.Request) (context.Context, error) {
 	// Reading a body and decoding its JSON make a copy more than gRPC does.
 	const httpCopies, pieceBytes = limits.Copies + 1, 16 << 10
-	if r.ContentLength >= 0 {
-		if !memory.Grow(httpCopies * int(min(r.ContentLength, httpapi.MaxBodyBytes))) {
-			return limits.NoMemory()
+	admit := func(size, more int) (err error) {
+		if (limits.Outcome{Size: size, Write: httpapi.IsWrite(r)}).LargeLookup() {
+			ctx, err = s.throttle.Prepay(ctx, size)
 		}
-		return nil
+		if err == nil && !limits.ReservationOf(ctx).Grow(httpCopies*more) {
+			err = limits.NoMemory()
+		}
+		return err
+	}
+	if r.ContentLength >= 0 {
+		size := int(min(r.ContentLength, httpapi.MaxBodyBytes))
+		err := admit(size, size)
+		return ctx, err
 	}
 	var read bytes.Buffer
 	defer func() { r.Body = io.NopCloser(io.MultiReader(&read, r.Body)) }()
 	for read.Len() <= httpapi.MaxBodyBytes {
-		n, err := io.CopyN(&read, r.Body, pieceBytes)
+		n, readErr := io.CopyN(&read, r.Body, pieceBytes)
+		err := admit(read.Len(), int(n))
 		switch {
-		case !memory.Grow(httpCopies * int(n)):
-			return limits.NoMemory()
-		case errors.Is(err, io.EOF):
-			return nil
 		case err != nil:
-			return api.Errorf(api.Error_INVALID, "the body could not be read to its end")
+			return ctx, err
+		case errors.Is(readErr, io.EOF):
+			return ctx, nil
+		case readErr != nil:
+			return ctx, api.Errorf(api.Error_INVALID, "the body could not be read to its end")
 		}
 	}
-	return nil
+	return ctx, nil
 }

@@ -47,7 +47,9 @@ func pass[Request interface {
 	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
 	if o.LargeLookup() {
 		// This cost is known beforehand, so a caller cannot get the work done and hang up on the wait.
-		s.throttle.Delay(ctx, limits.RefusalCost(o.Size))
+		if _, err := s.throttle.Prepay(ctx, o.Size); err != nil {
+			return none, err
+		}
 		o.Size = 0
 	}
 	reply, err := call(b.Gateway, ctx, req)

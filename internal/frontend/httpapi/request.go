@@ -109,14 +109,19 @@ func decode(r *http.Request, into any) error {
 	return explain(json.Unmarshal(text, into, strictly))
 }
 
+// IsWrite reports whether a request is the write of a record.
+func IsWrite(r *http.Request) bool {
+	op := path.Base(r.URL.Path)
+	return op == "put" || op == "update" || op == "delete"
+}
+
 // MayRetry reads the body of a request that will not be served, to learn whether it retries a write.
 // It keeps little of it, so any large write may be a retry.
 func MayRetry(r *http.Request) bool {
 	text, _ := io.ReadAll(io.LimitReader(r.Body, maxRefusedBytes))
 	if len(text) == maxRefusedBytes {
 		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
-		op := path.Base(r.URL.Path)
-		return op == "put" || op == "update" || op == "delete"
+		return IsWrite(r)
 	}
 	var body struct {
 		Retry bool `json:"retry"`

@@ -100,6 +100,24 @@ func (t *Throttle) Delay(ctx context.Context, cost time.Duration) {
 	}
 }
 
+type prepaidKey struct{}
+
+// Prepay makes a large lookup of an HTTP or gRPC call wait before its work, for as much of its size as the
+// context does not show to be paid. No wait is longer than maxWait, so with enough calls at once an account could
+// have any rate. One that owes the most is therefore refused. It still waits, or it would be back at once.
+func (t *Throttle) Prepay(ctx context.Context, size int) (context.Context, error) {
+	paid, _ := ctx.Value(prepaidKey{}).(int)
+	if size <= paid {
+		return ctx, nil
+	}
+	wait := t.Charge(quota.FromContext(ctx), RefusalCost(size-paid), time.Now())
+	Sleep(ctx, wait)
+	if wait >= maxWait {
+		return ctx, Overloaded("this caller sends large lookups too fast")
+	}
+	return context.WithValue(ctx, prepaidKey{}, size), nil
+}
+
 // Tick must be called a few times a second.
 func (t *Throttle) Tick(now time.Time) {
 	if t.shared.Load() > 0 {

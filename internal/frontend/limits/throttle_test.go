@@ -2,7 +2,10 @@ package limits
 
 import (
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -39,4 +42,34 @@ func TestLargePagesCostSomethingOnlyWhileAnotherKeyUsesTheNode(t *testing.T) {
 	if bucket.CostOf(1, page) != 0 {
 		t.Error("it is still held back after the other has gone")
 	}
+}
+
+func TestLargeLookupsArePaidForOnceAndRefusedIfTooManyWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2 << 20
+		var throttle Throttle
+		began := time.Now()
+		paid, err := throttle.Prepay(t.Context(), size)
+		if waited := time.Since(began); err != nil || waited != RefusalCost(size)-burst {
+			t.Fatalf("it waited %v, and got %v", waited, err)
+		}
+		began = time.Now()
+		if _, err := throttle.Prepay(paid, size); err != nil || time.Since(began) != 0 {
+			t.Fatalf("paid for, it waited %v, and got %v", time.Since(began), err)
+		}
+
+		var calls sync.WaitGroup
+		var admitted atomic.Int32
+		for range 100 {
+			calls.Go(func() {
+				if _, err := throttle.Prepay(t.Context(), size); err == nil {
+					admitted.Add(1)
+				}
+			})
+		}
+		calls.Wait()
+		if want := int32(maxWait / RefusalCost(size)); admitted.Load() != want {
+			t.Errorf("%d of 100 were let in, want %d", admitted.Load(), want)
+		}
+	})
 }

@@ -193,13 +193,11 @@ func Locate(ranges []*api.Range, hash uint64) int {
 	return sort.Search(len(ranges), func(i int) bool { return ranges[i].Start > hash }) - 1
 }
 
-type object interface{ GetId() uint32 }
-
-func merge[T object](old map[uint32]T, changed []T, removed []uint32) map[uint32]T {
+func merge[ID comparable, T interface{ GetId() ID }](old map[ID]T, changed []T, removed []ID) map[ID]T {
 	if len(changed)+len(removed) == 0 {
 		return old
 	}
-	next := make(map[uint32]T, len(old)+len(changed))
+	next := make(map[ID]T, len(old)+len(changed))
 	maps.Copy(next, old)
 	for _, o := range changed {
 		next[o.GetId()] = o
@@ -210,7 +208,7 @@ func merge[T object](old map[uint32]T, changed []T, removed []uint32) map[uint32
 	return next
 }
 
-func sorted[T object](m map[uint32]T) []T {
+func sorted[ID ~uint32, T any](m map[ID]T) []T {
 	all := make([]T, 0, len(m))
 	for _, id := range slices.Sorted(maps.Keys(m)) {
 		all = append(all, m[id])

@@ -57,8 +57,8 @@ type Dispatcher struct {
 	catalog catalog
 	stripes [stripes]stripe
 
-	links   registry[*link]         // by node
-	indexes registry[*schema.Index] // by build
+	links   registry[uint32, *link]
+	indexes registry[uint32, *schema.Index]
 	relays  relays
 }
 
@@ -110,12 +110,12 @@ func asError(err error) *api.Error {
 }
 
 // registry holds what is kept for each of the catalog's objects of one kind.
-type registry[T any] struct {
+type registry[ID comparable, T any] struct {
 	mu    sync.RWMutex
-	items map[uint32]T
+	items map[ID]T
 }
 
-func (r *registry[T]) get(id uint32, create func() T) T {
+func (r *registry[ID, T]) get(id ID, create func() T) T {
 	r.mu.RLock()
 	item, ok := r.items[id]
 	r.mu.RUnlock()
@@ -126,7 +126,7 @@ func (r *registry[T]) get(id uint32, create func() T) T {
 	defer r.mu.Unlock()
 	if item, ok = r.items[id]; !ok {
 		if r.items == nil {
-			r.items = map[uint32]T{}
+			r.items = map[ID]T{}
 		}
 		item = create()
 		r.items[id] = item
@@ -134,7 +134,7 @@ func (r *registry[T]) get(id uint32, create func() T) T {
 	return item
 }
 
-func (r *registry[T]) retain(keep func(id uint32) bool) {
+func (r *registry[ID, T]) retain(keep func(id ID) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for id := range r.items {

@@ -61,7 +61,7 @@ func (e *edit) removeShards(ranges []*api.Range) {
 	}
 }
 
-func copyOnce[T object[T]](copies map[uint32]T, original T, id uint32) T {
+func copyOnce[ID ~uint32, T object[ID, T]](copies map[ID]T, original T, id ID) T {
 	if _, ok := copies[id]; !ok {
 		copies[id] = original.CloneVT()
 	}
@@ -85,6 +85,6 @@ func (e *edit) delta() *api.Delta {
 	return d
 }
 
-func list[T any](objects map[uint32]*T) (changed []*T, removed []uint32) {
-	return resolve(slices.Collect(maps.Keys(objects)), func(id uint32) *T { return objects[id] })
+func list[ID ~uint32, T any](objects map[ID]*T) (changed []*T, removed []ID) {
+	return resolve(slices.Collect(maps.Keys(objects)), func(id ID) *T { return objects[id] })
 }

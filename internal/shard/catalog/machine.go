@@ -161,14 +161,14 @@ func (m *machine) applyDelta(d *api.Delta) {
 	clear(m.deltas)
 }
 
-func store[T object[T]](m *machine, kind byte, changed []T, removed []uint32) {
+func store[ID ~uint32, T object[ID, T]](m *machine, kind byte, changed []T, removed []ID) {
 	for _, o := range changed {
 		m.space.Set(key(kind, o.GetId()), wire.Encode(o))
-		m.touches = append(m.touches, touch{m.view.Version, kind, o.GetId()})
+		m.touches = append(m.touches, touch{m.view.Version, kind, uint32(o.GetId())})
 	}
 	for _, id := range removed {
 		m.space.Delete(key(kind, id))
-		m.touches = append(m.touches, touch{m.view.Version, kind, id})
+		m.touches = append(m.touches, touch{m.view.Version, kind, uint32(id)})
 	}
 }
 
@@ -188,21 +188,29 @@ func (m *machine) collect(version uint64) *api.Delta {
 	if version == 0 {
 		return m.view.Whole()
 	}
-	ids := map[byte][]uint32{}
 	first := sort.Search(len(m.touches), func(i int) bool { return m.touches[i].version > version })
-	for _, t := range m.touches[first:] {
-		ids[t.kind] = append(ids[t.kind], t.id)
-	}
+	recent := m.touches[first:]
 	d := &api.Delta{Cluster: m.view.Cluster, Since: version, Version: m.view.Version, Format: m.view.Format}
-	d.Nodes, d.RemovedNodes = resolve(ids[nodeKey], m.view.Node)
-	d.Tables, d.RemovedTables = resolve(ids[tableKey], m.view.Table)
-	d.Shards, d.RemovedShards = resolve(ids[shardKey], m.view.Shard)
-	d.ApiKeys, d.RemovedApiKeys = resolve(ids[apiKeyKey], m.view.APIKey)
+	d.Nodes, d.RemovedNodes = resolveTouched(recent, nodeKey, m.view.Node)
+	d.Tables, d.RemovedTables = resolveTouched(recent, tableKey, m.view.Table)
+	d.Shards, d.RemovedShards = resolveTouched(recent, shardKey, m.view.Shard)
+	d.ApiKeys, d.RemovedApiKeys = resolveTouched(recent, apiKeyKey, m.view.APIKey)
 	return d
 }
 
+// resolveTouched resolves the ids that the touches of one kind name.
+func resolveTouched[ID ~uint32, T any](touches []touch, kind byte, find func(ID) *T) (found []*T, gone []ID) {
+	var ids []ID
+	for _, t := range touches {
+		if t.kind == kind {
+			ids = append(ids, ID(t.id))
+		}
+	}
+	return resolve(ids, find)
+}
+
 // resolve parts ids into the objects that exist, and the ids of those that do not.
-func resolve[T any](ids []uint32, find func(uint32) *T) (found []*T, gone []uint32) {
+func resolve[ID ~uint32, T any](ids []ID, find func(ID) *T) (found []*T, gone []ID) {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		if o := find(id); o != nil {
@@ -214,12 +222,14 @@ func resolve[T any](ids []uint32, find func(uint32) *T) (found []*T, gone []uint
 	return found, gone
 }
 
-func key(kind byte, id uint32) []byte { return binary.BigEndian.AppendUint32([]byte{kind}, id) }
+func key[ID ~uint32](kind byte, id ID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{kind}, uint32(id))
+}
 
 // object is a node, a table, a shard or an API key.
-type object[T any] interface {
+type object[ID ~uint32, T any] interface {
 	wire.Message
-	GetId() uint32
+	GetId() ID
 	CloneVT() T
 }
 

@@ -833,11 +833,11 @@ func (x *IndexStatusReply) GetChanges() []uint64 {
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Build uint32                 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	Build BuildID                `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
 	// A base shard's records are checked for entries, and an index shard's entries for records.
-	Shard         uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Repair        bool   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	Shard         ShardID `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cursor        []byte  `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Repair        bool    `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,14 +879,14 @@ func (x *VerifyRequest) GetTable() string {
 	return ""
 }
 
-func (x *VerifyRequest) GetBuild() uint32 {
+func (x *VerifyRequest) GetBuild() BuildID {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *VerifyRequest) GetShard() uint32 {
+func (x *VerifyRequest) GetShard() ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -981,7 +981,7 @@ func (x *VerifyReply) GetCursor() []byte {
 type Drift struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Kind       Drift_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.v1.Drift_Kind" json:"kind,omitempty"`
-	IndexShard uint32                 `protobuf:"varint,2,opt,name=index_shard,json=indexShard,proto3" json:"index_shard,omitempty"`
+	IndexShard ShardID                `protobuf:"varint,2,opt,name=index_shard,json=indexShard,proto3" json:"index_shard,omitempty"`
 	// Documents: the record's key, and the entry's partition and sort fields.
 	Key      []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Entry    []byte `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -1029,7 +1029,7 @@ func (x *Drift) GetKind() Drift_Kind {
 	return Drift_MISSING
 }
 
-func (x *Drift) GetIndexShard() uint32 {
+func (x *Drift) GetIndexShard() ShardID {
 	if x != nil {
 		return x.IndexShard
 	}
@@ -1807,12 +1807,12 @@ type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The node that leads, or 0.
-	Leader uint32 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader NodeID `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The voters that are alive and keeping up.
 	HealthyReplicas uint32       `protobuf:"varint,3,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
 	Consistency     *Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The nodes that its replicas wait for, to rejoin after a restart.
-	WaitingFor    []uint32 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor    []NodeID `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,7 +1854,7 @@ func (x *ShardStatus) GetShard() *Shard {
 	return nil
 }
 
-func (x *ShardStatus) GetLeader() uint32 {
+func (x *ShardStatus) GetLeader() NodeID {
 	if x != nil {
 		return x.Leader
 	}
@@ -1875,7 +1875,7 @@ func (x *ShardStatus) GetConsistency() *Consistency {
 	return nil
 }
 
-func (x *ShardStatus) GetWaitingFor() []uint32 {
+func (x *ShardStatus) GetWaitingFor() []NodeID {
 	if x != nil {
 		return x.WaitingFor
 	}
@@ -1933,9 +1933,9 @@ type Risk struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Index string                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The shards that lose their majority, and with it any writes that had reached only that.
-	MinorityLeft []uint32 `protobuf:"varint,3,rep,packed,name=minority_left,json=minorityLeft,proto3" json:"minority_left,omitempty"`
+	MinorityLeft []ShardID `protobuf:"varint,3,rep,packed,name=minority_left,json=minorityLeft,proto3" json:"minority_left,omitempty"`
 	// The shards that have no other copy. Those of a table are not given up unless it is being dropped.
-	NoneLeft      []uint32 `protobuf:"varint,4,rep,packed,name=none_left,json=noneLeft,proto3" json:"none_left,omitempty"`
+	NoneLeft      []ShardID `protobuf:"varint,4,rep,packed,name=none_left,json=noneLeft,proto3" json:"none_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1984,14 +1984,14 @@ func (x *Risk) GetIndex() string {
 	return ""
 }
 
-func (x *Risk) GetMinorityLeft() []uint32 {
+func (x *Risk) GetMinorityLeft() []ShardID {
 	if x != nil {
 		return x.MinorityLeft
 	}
 	return nil
 }
 
-func (x *Risk) GetNoneLeft() []uint32 {
+func (x *Risk) GetNoneLeft() []ShardID {
 	if x != nil {
 		return x.NoneLeft
 	}
@@ -2063,7 +2063,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"<\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"<\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xb7\x05\n" +
@@ -2122,21 +2122,21 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aspreads\x18\a \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aintents\x18\b \x01(\x04R\aintents\x12\x18\n" +
 	"\achanges\x18\t \x03(\x04R\achangesB\t\n" +
-	"\a_lag_ms\"\x81\x01\n" +
+	"\a_lag_ms\"\x9b\x01\n" +
 	"\rVerifyRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\rR\x05build\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x16\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
+	"\x05build\x18\x02 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
+	"\x05shard\x18\x03 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\"\x89\x01\n" +
 	"\vVerifyReply\x12\x18\n" +
 	"\achecked\x18\x01 \x01(\rR\achecked\x12*\n" +
 	"\x05drift\x18\x02 \x03(\v2\x14.ledgerline.v1.DriftR\x05drift\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\rR\tunsettled\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xf8\x01\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x85\x02\n" +
 	"\x05Drift\x12-\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12\x1f\n" +
-	"\vindex_shard\x18\x02 \x01(\rR\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12,\n" +
+	"\vindex_shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\n" +
 	"indexShard\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x1a\n" +
@@ -2203,21 +2203,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\afrom_ms\x18\x01 \x01(\x02R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x02R\x04toMs\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x03 \x01(\x02R\tperSecond\"\xdb\x01\n" +
+	"per_second\x18\x03 \x01(\x02R\tperSecond\"\xf3\x01\n" +
 	"\vShardStatus\x12*\n" +
-	"\x05shard\x18\x01 \x01(\v2\x14.ledgerline.v1.ShardR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\rR\x06leader\x12)\n" +
+	"\x05shard\x18\x01 \x01(\v2\x14.ledgerline.v1.ShardR\x05shard\x12\"\n" +
+	"\x06leader\x18\x02 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x12)\n" +
 	"\x10healthy_replicas\x18\x03 \x01(\rR\x0fhealthyReplicas\x12<\n" +
-	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
-	"\vwaiting_for\x18\x04 \x03(\rR\n" +
+	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12+\n" +
+	"\vwaiting_for\x18\x04 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\n" +
 	"waitingFor\"%\n" +
 	"\rGiveUpRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"t\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8e\x01\n" +
 	"\x04Risk\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\tR\x05index\x12#\n" +
-	"\rminority_left\x18\x03 \x03(\rR\fminorityLeft\x12\x1b\n" +
-	"\tnone_left\x18\x04 \x03(\rR\bnoneLeft\"s\n" +
+	"\x05index\x18\x02 \x01(\tR\x05index\x120\n" +
+	"\rminority_left\x18\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\fminorityLeft\x12(\n" +
+	"\tnone_left\x18\x04 \x03(\rB\v\xca\xf3\x18\aShardIDR\bnoneLeft\"s\n" +
 	"\vGiveUpReply\x12\x1d\n" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
@@ -2350,6 +2352,7 @@ func file_api_admin_proto_init() {
 	}
 	file_api_catalog_proto_init()
 	file_api_consistency_proto_init()
+	file_api_ids_proto_init()
 	file_api_admin_proto_msgTypes[1].OneofWrappers = []any{
 		(*AlterRequest_CreateTable)(nil),
 		(*AlterRequest_DropTable)(nil),

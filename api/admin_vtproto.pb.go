@@ -691,7 +691,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.HealthyReplicas = m.HealthyReplicas
 	r.Consistency = m.Consistency.CloneVT()
 	if rhs := m.WaitingFor; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.WaitingFor = tmpContainer
 	}
@@ -735,12 +735,12 @@ func (m *Risk) CloneVT() *Risk {
 	r.Table = m.Table
 	r.Index = m.Index
 	if rhs := m.MinorityLeft; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MinorityLeft = tmpContainer
 	}
 	if rhs := m.NoneLeft; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.NoneLeft = tmpContainer
 	}
@@ -6360,7 +6360,7 @@ func (m *VerifyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6379,7 +6379,7 @@ func (m *VerifyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6673,7 +6673,7 @@ func (m *Drift) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.IndexShard |= uint32(b&0x7F) << shift
+				m.IndexShard |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8571,7 +8571,7 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Leader |= uint32(b&0x7F) << shift
+				m.Leader |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8597,7 +8597,7 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -8607,7 +8607,7 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -8648,10 +8648,10 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.WaitingFor) == 0 {
-					m.WaitingFor = make([]uint32, 0, elementCount)
+					m.WaitingFor = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -8661,7 +8661,7 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -8919,7 +8919,7 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType == 0 {
-				var v uint32
+				var v ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -8929,7 +8929,7 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -8970,10 +8970,10 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.MinorityLeft) == 0 {
-					m.MinorityLeft = make([]uint32, 0, elementCount)
+					m.MinorityLeft = make([]ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -8983,7 +8983,7 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -8995,7 +8995,7 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9005,7 +9005,7 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9046,10 +9046,10 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.NoneLeft) == 0 {
-					m.NoneLeft = make([]uint32, 0, elementCount)
+					m.NoneLeft = make([]ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9059,7 +9059,7 @@ func (m *Risk) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

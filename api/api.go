@@ -10,7 +10,7 @@ import (
 //go:generate sh -c "cd .. && go tool -modfile=tools/go.mod buf generate"
 
 // CatalogShard is the id of the shard that holds the catalog.
-const CatalogShard uint32 = 1
+const CatalogShard ShardID = 1
 
 // ClusterName returns a cluster's id as text.
 func ClusterName(cluster uint64) string { return fmt.Sprintf("%016x", cluster) }

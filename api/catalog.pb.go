@@ -307,9 +307,9 @@ type Delta struct {
 	Nodes          []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Tables         []*Table               `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	Shards         []*Shard               `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	RemovedNodes   []uint32               `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	RemovedTables  []uint32               `protobuf:"varint,8,rep,packed,name=removed_tables,json=removedTables,proto3" json:"removed_tables,omitempty"`
-	RemovedShards  []uint32               `protobuf:"varint,9,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
+	RemovedNodes   []NodeID               `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RemovedTables  []TableID              `protobuf:"varint,8,rep,packed,name=removed_tables,json=removedTables,proto3" json:"removed_tables,omitempty"`
+	RemovedShards  []ShardID              `protobuf:"varint,9,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
 	ApiKeys        []*APIKey              `protobuf:"bytes,10,rep,name=api_keys,json=apiKeys,proto3" json:"api_keys,omitempty"`
 	RemovedApiKeys []uint32               `protobuf:"varint,11,rep,packed,name=removed_api_keys,json=removedApiKeys,proto3" json:"removed_api_keys,omitempty"`
 	// Unless empty, the only tables that the caller may know of. Others are left
@@ -393,21 +393,21 @@ func (x *Delta) GetShards() []*Shard {
 	return nil
 }
 
-func (x *Delta) GetRemovedNodes() []uint32 {
+func (x *Delta) GetRemovedNodes() []NodeID {
 	if x != nil {
 		return x.RemovedNodes
 	}
 	return nil
 }
 
-func (x *Delta) GetRemovedTables() []uint32 {
+func (x *Delta) GetRemovedTables() []TableID {
 	if x != nil {
 		return x.RemovedTables
 	}
 	return nil
 }
 
-func (x *Delta) GetRemovedShards() []uint32 {
+func (x *Delta) GetRemovedShards() []ShardID {
 	if x != nil {
 		return x.RemovedShards
 	}
@@ -579,7 +579,7 @@ func (x *Grant) GetRight() Grant_Right {
 // under the old name.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id    NodeID                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Random, drawn when the directory was made.
 	Store       uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
@@ -631,7 +631,7 @@ func (*Node) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Node) GetId() uint32 {
+func (x *Node) GetId() NodeID {
 	if x != nil {
 		return x.Id
 	}
@@ -787,7 +787,7 @@ func (x *Disk) GetReserveBytes() uint64 {
 // Range gives a shard the hashes from `start` up to the next range's start.
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard         ShardID                `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Start         uint64                 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -823,7 +823,7 @@ func (*Range) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Range) GetShard() uint32 {
+func (x *Range) GetShard() ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -839,7 +839,7 @@ func (x *Range) GetStart() uint64 {
 
 type Table struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id      TableID                `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Key     []string               `protobuf:"bytes,3,rep,name=key,proto3" json:"key,omitempty"`
 	Ranges  []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -885,7 +885,7 @@ func (*Table) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Table) GetId() uint32 {
+func (x *Table) GetId() TableID {
 	if x != nil {
 		return x.Id
 	}
@@ -1064,7 +1064,7 @@ func (x *IndexDefinition) GetCheckOnRead() bool {
 // Index is one build of an index. A rebuild is a new Index with the same name.
 type Index struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Build      uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build      BuildID                `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Definition *IndexDefinition       `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
 	Ranges     []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -1115,7 +1115,7 @@ func (*Index) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Index) GetBuild() uint32 {
+func (x *Index) GetBuild() BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -1367,15 +1367,15 @@ func (x *Unindexable) GetReason() string {
 // taken off once the shard's leader reports that its own log has removed it.
 type Shard struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id      ShardID                `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind    Shard_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.v1.Shard_Kind" json:"kind,omitempty"`
-	Table   uint32                 `protobuf:"varint,3,opt,name=table,proto3" json:"table,omitempty"`
-	Build   uint32                 `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
+	Table   TableID                `protobuf:"varint,3,opt,name=table,proto3" json:"table,omitempty"`
+	Build   BuildID                `protobuf:"varint,4,opt,name=build,proto3" json:"build,omitempty"`
 	Members []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	// The replicas that the shard was born with, also those that have left.
 	Founders []*Member `protobuf:"bytes,6,rep,name=founders,proto3" json:"founders,omitempty"`
 	// The node that should lead when all is well.
-	PreferredLeader uint32 `protobuf:"varint,7,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
+	PreferredLeader NodeID `protobuf:"varint,7,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
 	// Only for the catalog: the founders have bootstrapped this cluster unasked, and no table has
 	// been created yet. They may have lost their disks, and belong to another cluster.
 	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
@@ -1384,7 +1384,7 @@ type Shard struct {
 	Eras    []uint64 `protobuf:"fixed64,16,rep,packed,name=eras,proto3" json:"eras,omitempty"`
 	Version uint64   `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The members that were added, and are not yet known to have caught up.
-	Joining []uint64 `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	Joining []ReplicaID `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	// How many replicas it is to have: its table's number. 0 stands for three.
 	Replicas      uint32 `protobuf:"varint,14,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1421,7 +1421,7 @@ func (*Shard) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Shard) GetId() uint32 {
+func (x *Shard) GetId() ShardID {
 	if x != nil {
 		return x.Id
 	}
@@ -1435,14 +1435,14 @@ func (x *Shard) GetKind() Shard_Kind {
 	return Shard_CATALOG
 }
 
-func (x *Shard) GetTable() uint32 {
+func (x *Shard) GetTable() TableID {
 	if x != nil {
 		return x.Table
 	}
 	return 0
 }
 
-func (x *Shard) GetBuild() uint32 {
+func (x *Shard) GetBuild() BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -1463,7 +1463,7 @@ func (x *Shard) GetFounders() []*Member {
 	return nil
 }
 
-func (x *Shard) GetPreferredLeader() uint32 {
+func (x *Shard) GetPreferredLeader() NodeID {
 	if x != nil {
 		return x.PreferredLeader
 	}
@@ -1491,7 +1491,7 @@ func (x *Shard) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Shard) GetJoining() []uint64 {
+func (x *Shard) GetJoining() []ReplicaID {
 	if x != nil {
 		return x.Joining
 	}
@@ -1508,8 +1508,8 @@ func (x *Shard) GetReplicas() uint32 {
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused.
-	Replica uint64 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	Node    uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Replica ReplicaID `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Node    NodeID    `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The node's incarnation when the replica was assigned. Only that one can know
 	// that the node has not held the replica before; in any other it must recover.
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1550,14 +1550,14 @@ func (*Member) Descriptor() ([]byte, []int) {
 	return file_api_catalog_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Member) GetReplica() uint64 {
+func (x *Member) GetReplica() ReplicaID {
 	if x != nil {
 		return x.Replica
 	}
 	return 0
 }
 
-func (x *Member) GetNode() uint32 {
+func (x *Member) GetNode() NodeID {
 	if x != nil {
 		return x.Node
 	}
@@ -1589,17 +1589,18 @@ var File_api_catalog_proto protoreflect.FileDescriptor
 
 const file_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/catalog.proto\x12\rledgerline.v1\"\xe0\x03\n" +
+	"\x11api/catalog.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x86\x04\n" +
 	"\x05Delta\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x13.ledgerline.v1.NodeR\x05nodes\x12,\n" +
 	"\x06tables\x18\x05 \x03(\v2\x14.ledgerline.v1.TableR\x06tables\x12,\n" +
-	"\x06shards\x18\x06 \x03(\v2\x14.ledgerline.v1.ShardR\x06shards\x12#\n" +
-	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\x12%\n" +
-	"\x0eremoved_tables\x18\b \x03(\rR\rremovedTables\x12%\n" +
-	"\x0eremoved_shards\x18\t \x03(\rR\rremovedShards\x120\n" +
+	"\x06shards\x18\x06 \x03(\v2\x14.ledgerline.v1.ShardR\x06shards\x12/\n" +
+	"\rremoved_nodes\x18\a \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\fremovedNodes\x122\n" +
+	"\x0eremoved_tables\x18\b \x03(\rB\v\xca\xf3\x18\aTableIDR\rremovedTables\x122\n" +
+	"\x0eremoved_shards\x18\t \x03(\rB\v\xca\xf3\x18\aShardIDR\rremovedShards\x120\n" +
 	"\bapi_keys\x18\n" +
 	" \x03(\v2\x15.ledgerline.v1.APIKeyR\aapiKeys\x12(\n" +
 	"\x10removed_api_keys\x18\v \x03(\rR\x0eremovedApiKeys\x12\x1f\n" +
@@ -1620,9 +1621,10 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
 	"\x05ADMIN\x10\x03\x12\v\n" +
-	"\aMETRICS\x10\x04\"\x9f\x03\n" +
-	"\x04Node\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\aMETRICS\x10\x04\"\xab\x03\n" +
+	"\x04Node\x12\x1a\n" +
+	"\x02id\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
@@ -1650,12 +1652,12 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x05State\x12\x06\n" +
 	"\x02OK\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +
-	"\tEXHAUSTED\x10\x02\"3\n" +
-	"\x05Range\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x06R\x05start\"\x88\x02\n" +
-	"\x05Table\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\tEXHAUSTED\x10\x02\"@\n" +
+	"\x05Range\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\"\x95\x02\n" +
+	"\x05Table\x12\x1b\n" +
+	"\x02id\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x03 \x03(\tR\x03key\x12,\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x14.ledgerline.v1.RangeR\x06ranges\x12.\n" +
@@ -1673,9 +1675,9 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x10case_insensitive\x18\x06 \x01(\bR\x0fcaseInsensitive\x12\x16\n" +
 	"\x06shards\x18\a \x01(\rR\x06shards\x12!\n" +
 	"\fno_spreading\x18\b \x01(\bR\vnoSpreading\x12\"\n" +
-	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\xbc\x04\n" +
-	"\x05Index\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +
+	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\xc9\x04\n" +
+	"\x05Index\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
 	"\n" +
 	"definition\x18\x03 \x01(\v2\x1e.ledgerline.v1.IndexDefinitionR\n" +
@@ -1710,27 +1712,29 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
 	"\vUnindexable\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb1\x03\n" +
-	"\x05Shard\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\rR\x05table\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\rR\x05build\x12/\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf3\x03\n" +
+	"\x05Shard\x12\x1b\n" +
+	"\x02id\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x02id\x12-\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12!\n" +
+	"\x05table\x18\x03 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12!\n" +
+	"\x05build\x18\x04 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12/\n" +
 	"\amembers\x18\x05 \x03(\v2\x15.ledgerline.v1.MemberR\amembers\x121\n" +
-	"\bfounders\x18\x06 \x03(\v2\x15.ledgerline.v1.MemberR\bfounders\x12)\n" +
-	"\x10preferred_leader\x18\a \x01(\rR\x0fpreferredLeader\x12 \n" +
+	"\bfounders\x18\x06 \x03(\v2\x15.ledgerline.v1.MemberR\bfounders\x125\n" +
+	"\x10preferred_leader\x18\a \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x0fpreferredLeader\x12 \n" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x12\n" +
 	"\x04eras\x18\x10 \x03(\x06R\x04eras\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12\x18\n" +
-	"\ajoining\x18\t \x03(\x04R\ajoining\x12\x1a\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12'\n" +
+	"\ajoining\x18\t \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\ajoining\x12\x1a\n" +
 	"\breplicas\x18\x0e \x01(\rR\breplicas\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +
-	"\x05INDEX\x10\x02\"\x8d\x01\n" +
-	"\x06Member\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x12 \n" +
+	"\x05INDEX\x10\x02\"\xa8\x01\n" +
+	"\x06Member\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x1e\n" +
+	"\x04node\x18\x02 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\bR\agivenUpB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
@@ -1802,6 +1806,7 @@ func file_api_catalog_proto_init() {
 	if File_api_catalog_proto != nil {
 		return
 	}
+	file_api_ids_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -52,17 +52,17 @@ func (m *Delta) CloneVT() *Delta {
 		r.Shards = tmpContainer
 	}
 	if rhs := m.RemovedNodes; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RemovedNodes = tmpContainer
 	}
 	if rhs := m.RemovedTables; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]TableID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RemovedTables = tmpContainer
 	}
 	if rhs := m.RemovedShards; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RemovedShards = tmpContainer
 	}
@@ -454,7 +454,7 @@ func (m *Shard) CloneVT() *Shard {
 		r.Eras = tmpContainer
 	}
 	if rhs := m.Joining; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Joining = tmpContainer
 	}
@@ -3151,7 +3151,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3161,7 +3161,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3202,10 +3202,10 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.RemovedNodes) == 0 {
-					m.RemovedNodes = make([]uint32, 0, elementCount)
+					m.RemovedNodes = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3215,7 +3215,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3227,7 +3227,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType == 0 {
-				var v uint32
+				var v TableID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3237,7 +3237,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= TableID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3278,10 +3278,10 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.RemovedTables) == 0 {
-					m.RemovedTables = make([]uint32, 0, elementCount)
+					m.RemovedTables = make([]TableID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v TableID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3291,7 +3291,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= TableID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3303,7 +3303,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 9:
 			if wireType == 0 {
-				var v uint32
+				var v ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3313,7 +3313,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3354,10 +3354,10 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.RemovedShards) == 0 {
-					m.RemovedShards = make([]uint32, 0, elementCount)
+					m.RemovedShards = make([]ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3367,7 +3367,7 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3903,7 +3903,7 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4359,7 +4359,7 @@ func (m *Range) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4439,7 +4439,7 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= TableID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5027,7 +5027,7 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5752,7 +5752,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5790,7 +5790,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Table |= uint32(b&0x7F) << shift
+				m.Table |= TableID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5809,7 +5809,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5896,7 +5896,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PreferredLeader |= uint32(b&0x7F) << shift
+				m.PreferredLeader |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5922,7 +5922,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 9:
 			if wireType == 0 {
-				var v uint64
+				var v ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -5932,7 +5932,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -5973,10 +5973,10 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Joining) == 0 {
-					m.Joining = make([]uint64, 0, elementCount)
+					m.Joining = make([]ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -5986,7 +5986,7 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -6152,7 +6152,7 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
+				m.Replica |= ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6171,7 +6171,7 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
+				m.Node |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,7 +24,7 @@ const (
 // CheckReplicasRequest has a shard's replicas compare checksums of one span of their keys.
 type CheckReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard ShardID                `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Empty at first, and then that of the last reply.
 	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -61,7 +61,7 @@ func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
 	return file_api_consistency_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *CheckReplicasRequest) GetShard() uint32 {
+func (x *CheckReplicasRequest) GetShard() ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -81,11 +81,11 @@ type CheckReplicasReply struct {
 	// Where the next span begins. Empty at the end of the shard, and if there is no majority.
 	Cursor   []byte   `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Bytes    uint64   `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Compared []uint32 `protobuf:"varint,3,rep,packed,name=compared,proto3" json:"compared,omitempty"`
+	Compared []NodeID `protobuf:"varint,3,rep,packed,name=compared,proto3" json:"compared,omitempty"`
 	// The voters that were down or behind, and gave no checksum.
-	Absent []uint32 `protobuf:"varint,4,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	Absent []NodeID `protobuf:"varint,4,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// Those that differ from the majority. They stop answering, and are rebuilt.
-	Differing []uint32 `protobuf:"varint,5,rep,packed,name=differing,proto3" json:"differing,omitempty"`
+	Differing []NodeID `protobuf:"varint,5,rep,packed,name=differing,proto3" json:"differing,omitempty"`
 	// The checksums differ, and no majority of the voters shares one. Nobody is rebuilt.
 	NoMajority    bool `protobuf:"varint,6,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -136,21 +136,21 @@ func (x *CheckReplicasReply) GetBytes() uint64 {
 	return 0
 }
 
-func (x *CheckReplicasReply) GetCompared() []uint32 {
+func (x *CheckReplicasReply) GetCompared() []NodeID {
 	if x != nil {
 		return x.Compared
 	}
 	return nil
 }
 
-func (x *CheckReplicasReply) GetAbsent() []uint32 {
+func (x *CheckReplicasReply) GetAbsent() []NodeID {
 	if x != nil {
 		return x.Absent
 	}
 	return nil
 }
 
-func (x *CheckReplicasReply) GetDiffering() []uint32 {
+func (x *CheckReplicasReply) GetDiffering() []NodeID {
 	if x != nil {
 		return x.Differing
 	}
@@ -170,7 +170,7 @@ type Consistency struct {
 	// When all voters last finished agreeing on all keys.
 	CheckedAt int64 `protobuf:"varint,1,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// What has been found since then.
-	Differing  []uint32 `protobuf:"varint,2,rep,packed,name=differing,proto3" json:"differing,omitempty"`
+	Differing  []NodeID `protobuf:"varint,2,rep,packed,name=differing,proto3" json:"differing,omitempty"`
 	NoMajority bool     `protobuf:"varint,3,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
 	// How many checks have found a difference in the shard's life, and when the last did.
 	Differences   uint64 `protobuf:"varint,4,opt,name=differences,proto3" json:"differences,omitempty"`
@@ -216,7 +216,7 @@ func (x *Consistency) GetCheckedAt() int64 {
 	return 0
 }
 
-func (x *Consistency) GetDiffering() []uint32 {
+func (x *Consistency) GetDiffering() []NodeID {
 	if x != nil {
 		return x.Differing
 	}
@@ -248,22 +248,26 @@ var File_api_consistency_proto protoreflect.FileDescriptor
 
 const file_api_consistency_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/consistency.proto\x12\rledgerline.v1\"D\n" +
-	"\x14CheckReplicasRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xb5\x01\n" +
+	"\x15api/consistency.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"Q\n" +
+	"\x14CheckReplicasRequest\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd9\x01\n" +
 	"\x12CheckReplicasReply\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bcompared\x18\x03 \x03(\rR\bcompared\x12\x16\n" +
-	"\x06absent\x18\x04 \x03(\rR\x06absent\x12\x1c\n" +
-	"\tdiffering\x18\x05 \x03(\rR\tdiffering\x12\x1f\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12&\n" +
+	"\bcompared\x18\x03 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\bcompared\x12\"\n" +
+	"\x06absent\x18\x04 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06absent\x12(\n" +
+	"\tdiffering\x18\x05 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\tdiffering\x12\x1f\n" +
 	"\vno_majority\x18\x06 \x01(\bR\n" +
-	"noMajority\"\xae\x01\n" +
+	"noMajority\"\xba\x01\n" +
 	"\vConsistency\x12\x1d\n" +
 	"\n" +
-	"checked_at\x18\x01 \x01(\x03R\tcheckedAt\x12\x1c\n" +
-	"\tdiffering\x18\x02 \x03(\rR\tdiffering\x12\x1f\n" +
+	"checked_at\x18\x01 \x01(\x03R\tcheckedAt\x12(\n" +
+	"\tdiffering\x18\x02 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\tdiffering\x12\x1f\n" +
 	"\vno_majority\x18\x03 \x01(\bR\n" +
 	"noMajority\x12 \n" +
 	"\vdifferences\x18\x04 \x01(\x04R\vdifferences\x12\x1f\n" +
@@ -301,6 +305,7 @@ func file_api_consistency_proto_init() {
 	if File_api_consistency_proto != nil {
 		return
 	}
+	file_api_ids_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

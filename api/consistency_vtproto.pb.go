@@ -54,17 +54,17 @@ func (m *CheckReplicasReply) CloneVT() *CheckReplicasReply {
 		r.Cursor = tmpBytes
 	}
 	if rhs := m.Compared; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Compared = tmpContainer
 	}
 	if rhs := m.Absent; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Absent = tmpContainer
 	}
 	if rhs := m.Differing; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Differing = tmpContainer
 	}
@@ -89,7 +89,7 @@ func (m *Consistency) CloneVT() *Consistency {
 	r.Differences = m.Differences
 	r.DifferedAt = m.DifferedAt
 	if rhs := m.Differing; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Differing = tmpContainer
 	}
@@ -583,7 +583,7 @@ func (m *CheckReplicasRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -722,7 +722,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -732,7 +732,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -773,10 +773,10 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Compared) == 0 {
-					m.Compared = make([]uint32, 0, elementCount)
+					m.Compared = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -786,7 +786,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -798,7 +798,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -808,7 +808,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -849,10 +849,10 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Absent) == 0 {
-					m.Absent = make([]uint32, 0, elementCount)
+					m.Absent = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -862,7 +862,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -874,7 +874,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -884,7 +884,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -925,10 +925,10 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Differing) == 0 {
-					m.Differing = make([]uint32, 0, elementCount)
+					m.Differing = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -938,7 +938,7 @@ func (m *CheckReplicasReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1040,7 +1040,7 @@ func (m *Consistency) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1050,7 +1050,7 @@ func (m *Consistency) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1091,10 +1091,10 @@ func (m *Consistency) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Differing) == 0 {
-					m.Differing = make([]uint32, 0, elementCount)
+					m.Differing = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1104,7 +1104,7 @@ func (m *Consistency) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

@@ -218,7 +218,7 @@ type Error struct {
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With NOT_LEADER: the node that leads, if known.
-	Leader uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader NodeID `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The refusal is in the shard's log, so it is final for every try of this request id.
 	Logged bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
 	// With NOT_CURRENT.
@@ -278,7 +278,7 @@ func (x *Error) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-func (x *Error) GetLeader() uint32 {
+func (x *Error) GetLeader() NodeID {
 	if x != nil {
 		return x.Leader
 	}
@@ -312,10 +312,10 @@ type WriteRequest struct {
 	// different write to that key is INVALID. docs/api.md says how late a retry may come.
 	RequestId []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// An earlier try may have been sent.
-	Retry         bool    `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
-	IfVersion     *uint64 `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	IfAbsent      bool    `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	ReturnRecord  bool    `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
+	Retry         bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
+	IfVersion     *LSN `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfAbsent      bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	ReturnRecord  bool `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,7 +399,7 @@ func (x *WriteRequest) GetRetry() bool {
 	return false
 }
 
-func (x *WriteRequest) GetIfVersion() uint64 {
+func (x *WriteRequest) GetIfVersion() LSN {
 	if x != nil && x.IfVersion != nil {
 		return *x.IfVersion
 	}
@@ -422,7 +422,7 @@ func (x *WriteRequest) GetReturnRecord() bool {
 
 type WriteReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version       LSN                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Record        []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -459,7 +459,7 @@ func (*WriteReply) Descriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *WriteReply) GetVersion() uint64 {
+func (x *WriteReply) GetVersion() LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -535,7 +535,7 @@ func (x *GetRequest) GetKey() []byte {
 type GetReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version       LSN                    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,7 +577,7 @@ func (x *GetReply) GetRecord() []byte {
 	return nil
 }
 
-func (x *GetReply) GetVersion() uint64 {
+func (x *GetReply) GetVersion() LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -649,7 +649,7 @@ func (x *ScanRequest) GetCursor() []byte {
 type ScanReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Records  [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	Versions []uint64               `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Versions []LSN                  `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// Empty on the last page.
 	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -693,7 +693,7 @@ func (x *ScanReply) GetRecords() [][]byte {
 	return nil
 }
 
-func (x *ScanReply) GetVersions() []uint64 {
+func (x *ScanReply) GetVersions() []LSN {
 	if x != nil {
 		return x.Versions
 	}
@@ -952,7 +952,7 @@ type QueryReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// One for each record if they are whole (a unique index, or `full`), else none.
-	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Versions []LSN `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// Empty on the last page.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Absent if unknown.
@@ -1001,7 +1001,7 @@ func (x *QueryReply) GetRecords() [][]byte {
 	return nil
 }
 
-func (x *QueryReply) GetVersions() []uint64 {
+func (x *QueryReply) GetVersions() []LSN {
 	if x != nil {
 		return x.Versions
 	}
@@ -1098,7 +1098,7 @@ func (x *NativeHello) GetGateway() bool {
 type NativeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard     uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard     ShardID                `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	TimeoutMs uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The version of the catalog that the client routed by.
 	CatalogVersion uint64        `protobuf:"varint,4,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
@@ -1108,7 +1108,7 @@ type NativeRequest struct {
 	Query          *QueryRequest `protobuf:"bytes,8,opt,name=query,proto3" json:"query,omitempty"`
 	// If not 0, a node that the client cannot reach. This node forwards the request there, once, and passes back the answer.
 	// It may arrive twice, so a write must have a request id and be marked as a retry, and only a logged result settles it.
-	NextHop uint32 `protobuf:"varint,9,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
+	NextHop NodeID `protobuf:"varint,9,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// Instead of an operation: the request with this id is no longer wanted. It still gets its
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -1155,7 +1155,7 @@ func (x *NativeRequest) GetId() uint64 {
 	return 0
 }
 
-func (x *NativeRequest) GetShard() uint32 {
+func (x *NativeRequest) GetShard() ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -1204,7 +1204,7 @@ func (x *NativeRequest) GetQuery() *QueryRequest {
 	return nil
 }
 
-func (x *NativeRequest) GetNextHop() uint32 {
+func (x *NativeRequest) GetNextHop() NodeID {
 	if x != nil {
 		return x.NextHop
 	}
@@ -1313,12 +1313,13 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\"\xc8\x03\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xd4\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x16\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\"\n" +
+	"\x06leader\x18\x04 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x16\n" +
 	"\x06logged\x18\x05 \x01(\bR\x06logged\x12\x1a\n" +
 	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01\"\xf8\x01\n" +
 	"\x04Code\x12\x0f\n" +
@@ -1340,7 +1341,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\rB\t\n" +
-	"\a_lag_ms\"\xe7\x02\n" +
+	"\a_lag_ms\"\xf0\x02\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1e.ledgerline.v1.WriteRequest.OpR\x02op\x12\x10\n" +
@@ -1349,9 +1350,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06remove\x18\x05 \x03(\tR\x06remove\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12\x14\n" +
-	"\x05retry\x18\a \x01(\bR\x05retry\x12\"\n" +
+	"\x05retry\x18\a \x01(\bR\x05retry\x12+\n" +
 	"\n" +
-	"if_version\x18\b \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x1b\n" +
+	"if_version\x18\b \x01(\x04B\a\xca\xf3\x18\x03LSNH\x00R\tifVersion\x88\x01\x01\x12\x1b\n" +
 	"\tif_absent\x18\t \x01(\bR\bifAbsent\x12#\n" +
 	"\rreturn_record\x18\n" +
 	" \x01(\bR\freturnRecord\"%\n" +
@@ -1361,26 +1362,26 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06UPDATE\x10\x01\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x02B\r\n" +
-	"\v_if_version\"T\n" +
+	"\v_if_version\"]\n" +
 	"\n" +
-	"WriteReply\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"WriteReply\x12!\n" +
+	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\"4\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"<\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"E\n" +
 	"\bGetReply\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"Q\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"Q\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"Y\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"b\n" +
 	"\tScanReply\x12\x18\n" +
-	"\arecords\x18\x01 \x03(\fR\arecords\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
+	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xd4\x02\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
@@ -1410,11 +1411,11 @@ const file_api_data_proto_rawDesc = "" +
 	"\x02LT\x10\x02\x12\x06\n" +
 	"\x02LE\x10\x03\x12\x06\n" +
 	"\x02GT\x10\x04\x12\x06\n" +
-	"\x02GE\x10\x05\"\x99\x01\n" +
+	"\x02GE\x10\x05\"\xa2\x01\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
-	"\arecords\x18\x01 \x03(\fR\arecords\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
+	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relaysB\t\n" +
@@ -1422,18 +1423,19 @@ const file_api_data_proto_rawDesc = "" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\bR\agateway\"\x8d\x03\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\"\xa6\x03\n" +
 	"\rNativeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
+	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion\x121\n" +
 	"\x05write\x18\x05 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12+\n" +
 	"\x03get\x18\x06 \x01(\v2\x19.ledgerline.v1.GetRequestR\x03get\x12.\n" +
 	"\x04scan\x18\a \x01(\v2\x1a.ledgerline.v1.ScanRequestR\x04scan\x121\n" +
-	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x19\n" +
-	"\bnext_hop\x18\t \x01(\rR\anextHop\x12\x16\n" +
+	"\x05query\x18\b \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12%\n" +
+	"\bnext_hop\x18\t \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
 	"\aaccount\x18\x0f \x01(\x04R\aaccount\"\x84\x02\n" +
 	"\vNativeReply\x12\x0e\n" +
@@ -1518,6 +1520,7 @@ func file_api_data_proto_init() {
 	if File_api_data_proto != nil {
 		return
 	}
+	file_api_ids_proto_init()
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[10].OneofWrappers = []any{}

@@ -196,7 +196,7 @@ func (m *ScanReply) CloneVT() *ScanReply {
 		r.Records = tmpContainer
 	}
 	if rhs := m.Versions; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Versions = tmpContainer
 	}
@@ -319,7 +319,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 		r.Records = tmpContainer
 	}
 	if rhs := m.Versions; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Versions = tmpContainer
 	}
@@ -2423,7 +2423,7 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Leader |= uint32(b&0x7F) << shift
+				m.Leader |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2727,7 +2727,7 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IfVersion", wireType)
 			}
-			var v uint64
+			var v LSN
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2737,7 +2737,7 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				v |= LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2848,7 +2848,7 @@ func (m *WriteReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3134,7 +3134,7 @@ func (m *GetReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3360,7 +3360,7 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType == 0 {
-				var v uint64
+				var v LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3370,7 +3370,7 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3411,10 +3411,10 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Versions) == 0 {
-					m.Versions = make([]uint64, 0, elementCount)
+					m.Versions = make([]LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3424,7 +3424,7 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4179,7 +4179,7 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType == 0 {
-				var v uint64
+				var v LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4189,7 +4189,7 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4230,10 +4230,10 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Versions) == 0 {
-					m.Versions = make([]uint64, 0, elementCount)
+					m.Versions = make([]LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4243,7 +4243,7 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4529,7 +4529,7 @@ func (m *NativeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4730,7 +4730,7 @@ func (m *NativeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NextHop |= uint32(b&0x7F) << shift
+				m.NextHop |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

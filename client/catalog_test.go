@@ -66,7 +66,7 @@ func TestRefreshesAreShared(t *testing.T) {
 
 func TestFollowsATableThatWasCreatedAgain(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(node uint32, req *api.NativeRequest) *api.NativeReply {
+	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
 		if req.Shard == 2 {
 			return refusal(api.Error_SHARD_GONE, false)
 		}
@@ -109,8 +109,8 @@ func TestDialsPastFrozenAndDeadNodes(t *testing.T) {
 func TestScanFillsPagesAcrossShards(t *testing.T) {
 	f := newFake(t)
 	f.catalog.Tables[0].Ranges = []*api.Range{{Shard: 5}, {Shard: 6, Start: 10}, {Shard: 7, Start: 20}, {Shard: 8, Start: math.MaxUint64}}
-	held := map[uint32][]string{5: {"a", "b", "c"}, 7: {"d"}, 8: {"e", "f", "g"}}
-	f.answer = func(_ uint32, req *api.NativeRequest) *api.NativeReply {
+	held := map[api.ShardID][]string{5: {"a", "b", "c"}, 7: {"d"}, 8: {"e", "f", "g"}}
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
 		page := &api.ScanReply{}
 		for _, name := range held[req.Shard] {
 			if name <= string(req.Scan.Cursor) {

@@ -38,8 +38,8 @@ func TestLostWriteIsRetriedUnderItsID(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFake(t)
-			leader := uint32(1)
-			f.answer = func(node uint32, req *api.NativeRequest) *api.NativeReply {
+			leader := api.NodeID(1)
+			f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
 				if node == 1 {
 					return nil
 				}
@@ -98,7 +98,7 @@ func TestWaitingCallsTakeTurns(t *testing.T) {
 func TestUniqueLookupNeedsNoElection(t *testing.T) {
 	f := newFake(t)
 	f.frozen[1] = true
-	f.answer = func(node uint32, _ *api.NativeRequest) *api.NativeReply { return served(node) }
+	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply { return served(node) }
 	c := f.dial(Config{})
 	if _, err := c.Query(t.Context(), query("u")); err != nil {
 		t.Fatal(err)
@@ -132,7 +132,7 @@ func TestWhatEndsAWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFake(t)
 			next := 0
-			f.answer = func(node uint32, _ *api.NativeRequest) *api.NativeReply {
+			f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
 				if node != 1 {
 					return notLeader(1)
 				}
@@ -164,7 +164,7 @@ func TestDeadline(t *testing.T) {
 	})
 	t.Run("a write that is unanswered is unknown, and a read is unavailable", func(t *testing.T) {
 		f := newFake(t)
-		f.answer = func(uint32, *api.NativeRequest) *api.NativeReply { return nil }
+		f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
 		c := f.dial(Config{})
 		_, err := c.Write(within(t, 300*time.Millisecond), put())
 		wantError(t, err, ErrOutcomeUnknown)
@@ -186,7 +186,7 @@ func TestDeadline(t *testing.T) {
 
 func TestCancelAndClose(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(uint32, *api.NativeRequest) *api.NativeReply { return nil }
+	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
 	c := f.dial(patient)
 	ctx, cancel := context.WithCancel(t.Context())
 	results := make(chan error)
@@ -211,7 +211,7 @@ func TestCancelAndClose(t *testing.T) {
 
 func TestRecordsOfOneReplyDoNotOverlap(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(uint32, *api.NativeRequest) *api.NativeReply {
+	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply {
 		return &api.NativeReply{Query: &api.QueryReply{Records: [][]byte{key(1), key(2)}}}
 	}
 	reply, err := f.dial(patient).Query(t.Context(), query("x"))
@@ -243,14 +243,14 @@ func BenchmarkWrite(b *testing.B) {
 func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 	f := newFake(t)
 	f.frozen[1] = true // To this client only: the followers go on naming it.
-	f.answer = func(node uint32, req *api.NativeRequest) *api.NativeReply {
+	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
 		if req.NextHop == 1 {
 			return served(node)
 		}
 		return ledBy(1)(node, req)
 	}
 	c := f.dial(Config{})
-	servedBy := func() uint64 {
+	servedBy := func() api.LSN {
 		reply, err := c.Write(t.Context(), put())
 		if err != nil {
 			t.Fatal(err)
@@ -266,7 +266,7 @@ func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 
 func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
 	f := newFake(t)
-	f.answer = func(node uint32, _ *api.NativeRequest) *api.NativeReply {
+	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
 		if node == 3 {
 			return notLeader(0)
 		}

@@ -31,30 +31,30 @@ const (
 // fake is three nodes that speak the real protocol, and answer as a test tells them to.
 type fake struct {
 	testing.TB
-	servers map[uint32]*grpc.Server
+	servers map[api.NodeID]*grpc.Server
 
 	mu sync.Mutex
 	// catalog is what its leader has, and copied what the nodes have heard.
 	catalog, copied *api.Delta
 	catalogDown     bool
 	freshReads      int
-	frozen          map[uint32]bool
+	frozen          map[api.NodeID]bool
 	// answer returns nil to leave a request unanswered.
-	answer func(node uint32, req *api.NativeRequest) *api.NativeReply
+	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
 	seen   []seen
 	forget bool
 }
 
 type seen struct {
-	node uint32
+	node api.NodeID
 	*api.NativeRequest
 }
 
 func newFake(t testing.TB) *fake {
-	f := &fake{TB: t, servers: map[uint32]*grpc.Server{}, frozen: map[uint32]bool{}, answer: ledBy(1)}
-	index := func(build uint32, name string, unique bool) *api.Index {
+	f := &fake{TB: t, servers: map[api.NodeID]*grpc.Server{}, frozen: map[api.NodeID]bool{}, answer: ledBy(1)}
+	index := func(build api.BuildID, name string, unique bool) *api.Index {
 		return &api.Index{
-			Build: build, Name: name, State: api.Index_READY, Ranges: []*api.Range{{Shard: 2 + build}},
+			Build: build, Name: name, State: api.Index_READY, Ranges: []*api.Range{{Shard: api.ShardID(2 + build)}},
 			Definition: &api.IndexDefinition{Partition: []string{"id"}, Unique: unique},
 		}
 	}
@@ -62,10 +62,10 @@ func newFake(t testing.TB) *fake {
 		Id: fakeTable, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}},
 		Indexes: []*api.Index{index(1, "u", true), index(2, "x", false)},
 	}}}
-	for shard := uint32(2); shard <= 9; shard++ {
+	for shard := api.ShardID(2); shard <= 9; shard++ {
 		f.catalog.Shards = append(f.catalog.Shards, &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}})
 	}
-	for id := uint32(1); id <= 3; id++ {
+	for id := api.NodeID(1); id <= 3; id++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -130,8 +130,8 @@ func (f *fake) await(what string, holds func() bool) {
 }
 
 // ledBy answers as a healthy shard does. A version tells which node served.
-func ledBy(leader uint32) func(uint32, *api.NativeRequest) *api.NativeReply {
-	return func(node uint32, _ *api.NativeRequest) *api.NativeReply {
+func ledBy(leader api.NodeID) func(api.NodeID, *api.NativeRequest) *api.NativeReply {
+	return func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
 		if node != leader {
 			return notLeader(leader)
 		}
@@ -139,12 +139,12 @@ func ledBy(leader uint32) func(uint32, *api.NativeRequest) *api.NativeReply {
 	}
 }
 
-func served(node uint32) *api.NativeReply {
-	version := uint64(node)
-	return &api.NativeReply{Write: &api.WriteReply{Version: version}, Get: &api.GetReply{Version: version}, Query: &api.QueryReply{Versions: []uint64{version}}}
+func served(node api.NodeID) *api.NativeReply {
+	version := api.LSN(node)
+	return &api.NativeReply{Write: &api.WriteReply{Version: version}, Get: &api.GetReply{Version: version}, Query: &api.QueryReply{Versions: []api.LSN{version}}}
 }
 
-func notLeader(hint uint32) *api.NativeReply {
+func notLeader(hint api.NodeID) *api.NativeReply {
 	return &api.NativeReply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}}
 }
 
@@ -155,7 +155,7 @@ func refusal(code api.Error_Code, logged bool) *api.NativeReply {
 type fakeNode struct {
 	api.UnimplementedAdminServer
 	*fake
-	id uint32
+	id api.NodeID
 }
 
 // sorter serves a listener's framed connections until it is closed, and passes on the others.

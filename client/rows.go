@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -55,12 +56,12 @@ func As[T any](rows iter.Seq2[Row, error]) iter.Seq2[T, error] {
 	}
 }
 
-func rows(records [][]byte, versions []uint64) []Row {
+func rows(records [][]byte, versions []api.LSN) []Row {
 	all := make([]Row, len(records))
 	for i, doc := range records {
 		all[i].Record = doc
 		if i < len(versions) {
-			all[i].Version = versions[i]
+			all[i].Version = uint64(versions[i])
 		}
 	}
 	return all

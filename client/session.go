@@ -64,7 +64,7 @@ func (s *Session) Add(text string) error {
 	defer s.mu.Unlock()
 	s.cluster = t.Cluster
 	for _, p := range t.Positions {
-		i, found := slices.BinarySearchFunc(s.writes, p.Shard, func(w write, shard uint32) int { return cmp.Compare(w.Shard, shard) })
+		i, found := slices.BinarySearchFunc(s.writes, p.Shard, func(w write, shard api.ShardID) int { return cmp.Compare(w.Shard, shard) })
 		if !found {
 			s.writes = slices.Insert(s.writes, i, write{p, now})
 		} else if p.LSN > s.writes[i].LSN {

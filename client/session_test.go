@@ -11,8 +11,8 @@ import (
 func TestSessionNamesOnlyWhatItMust(t *testing.T) {
 	f := newFake(t)
 	f.catalog.Tables = append(f.catalog.Tables, &api.Table{Id: 2, Name: "other"})
-	lsn, lag := uint64(0), new(uint32(10))
-	f.answer = func(_ uint32, req *api.NativeRequest) *api.NativeReply {
+	lsn, lag := api.LSN(0), new(uint32(10))
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
 		if req.Write != nil {
 			lsn++
 		}

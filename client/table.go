@@ -64,7 +64,7 @@ type WriteOption func(*api.WriteRequest)
 
 // IfVersion fails the write with [ErrConditionFailed] unless the record has this version.
 func IfVersion(version uint64) WriteOption {
-	return func(req *api.WriteRequest) { req.IfVersion = &version }
+	return func(req *api.WriteRequest) { req.IfVersion = new(api.LSN(version)) }
 }
 
 // IfAbsent fails the write with [ErrConditionFailed] if the record exists.
@@ -116,7 +116,7 @@ func (t Table) write(ctx context.Context, req *api.WriteRequest, key, fields any
 	if t.session != nil {
 		err = t.session.Add(reply.Token)
 	}
-	return Commit{Version: reply.Version, Token: reply.Token, Record: reply.Record}, err
+	return Commit{Version: uint64(reply.Version), Token: reply.Token, Record: reply.Record}, err
 }
 
 // Get fills in a record and returns its version, or fails with [ErrNotFound].
@@ -129,7 +129,7 @@ func (t Table) Get(ctx context.Context, key, into any) (version uint64, err erro
 	if err != nil {
 		return 0, err
 	}
-	return reply.Version, record.Unmarshal(reply.Record, into)
+	return uint64(reply.Version), record.Unmarshal(reply.Record, into)
 }
 
 // Scan yields every record, a page at a time, and stops after the first error.

@@ -15,7 +15,7 @@ type bookmark struct {
 	// Job tells this import from one of another file, or into another table.
 	Job struct {
 		Cluster        uint64
-		Table          uint32
+		Table          api.TableID
 		Size, Modified int64
 	}
 	At bulk.Position

@@ -53,7 +53,7 @@ func getCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.show(row{reply.Record, reply.Version}, func() {
+		return r.show(row{reply.Record, uint64(reply.Version)}, func() {
 			r.record(reply.Record)
 			r.say("(version %d)", reply.Version)
 		})
@@ -81,7 +81,7 @@ func scanCommand() *cobra.Command {
 		}
 		result := client.Page{Cursor: base64.RawURLEncoding.EncodeToString(reply.Cursor)}
 		for i, doc := range reply.Records {
-			result.Rows = append(result.Rows, client.Row{Record: doc, Version: reply.Versions[i]})
+			result.Rows = append(result.Rows, client.Row{Record: doc, Version: uint64(reply.Versions[i])})
 		}
 		return r.show(newPage(result), func() { r.page(result, "") })
 	})

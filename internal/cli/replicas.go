@@ -67,10 +67,10 @@ type replicasReport struct {
 }
 
 type shardFinding struct {
-	Shard      uint32   `json:"shard"`
-	Differing  []string `json:"differing"`
-	NoMajority bool     `json:"no_majority"`
-	Absent     []string `json:"absent"`
+	Shard      api.ShardID `json:"shard"`
+	Differing  []string    `json:"differing"`
+	NoMajority bool        `json:"no_majority"`
+	Absent     []string    `json:"absent"`
 }
 
 func replicasVerifyCommand() *cobra.Command {
@@ -87,9 +87,9 @@ rebuilt. The exit code is 1 if any differed, or could not be compared.`,
 	only := cmd.Flags().Uint32("shard", 0, "check this shard alone")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		view := r.view(ctx)
-		var shards []uint32
+		var shards []api.ShardID
 		for _, s := range view.Shards() {
-			if (len(args) == 0 || s.Table != 0 && s.Table == view.TableNamed(args[0]).GetId()) && cmp.Or(*only, s.Id) == s.Id {
+			if (len(args) == 0 || s.Table != 0 && s.Table == view.TableNamed(args[0]).GetId()) && cmp.Or(api.ShardID(*only), s.Id) == s.Id {
 				shards = append(shards, s.Id)
 			}
 		}
@@ -104,8 +104,8 @@ rebuilt. The exit code is 1 if any differed, or could not be compared.`,
 	})
 }
 
-func (r *remote) compare(ctx context.Context, view *topology.View, shards []uint32) (c replicasReport, err error) {
-	named := func(nodes []uint32) (names []string) {
+func (r *remote) compare(ctx context.Context, view *topology.View, shards []api.ShardID) (c replicasReport, err error) {
+	named := func(nodes []api.NodeID) (names []string) {
 		for _, id := range nodes {
 			names = append(names, cmp.Or(view.Node(id).GetName(), fmt.Sprint(id)))
 		}
@@ -113,7 +113,7 @@ func (r *remote) compare(ctx context.Context, view *topology.View, shards []uint
 	}
 	bar := progress.New(r.notes, "Comparing replicas", "shards")
 	defer bar.Clear()
-	err = verify.Replicas(ctx, r.CheckReplicas, shards, func(shard uint32, sum *api.CheckReplicasReply) {
+	err = verify.Replicas(ctx, r.CheckReplicas, shards, func(shard api.ShardID, sum *api.CheckReplicasReply) {
 		c.Shards++
 		c.Bytes += sum.Bytes
 		if sum.Differs() || len(sum.Absent) > 0 {

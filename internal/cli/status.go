@@ -44,7 +44,7 @@ func statusCommand() *cobra.Command {
 }
 
 func (p printer) status(status describe.Status, allShards bool) {
-	up, names := 0, map[uint32]string{}
+	up, names := 0, map[api.NodeID]string{}
 	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS", "FORMAT", "DISK FREE"}}
 	for _, n := range status.Nodes {
 		state := "down"
@@ -97,8 +97,8 @@ func (p printer) status(status describe.Status, allShards bool) {
 	}
 }
 
-func (p printer) shards(shards []describe.Shard, most int, names map[uint32]string) {
-	named := func(ids ...uint32) string {
+func (p printer) shards(shards []describe.Shard, most int, names map[api.NodeID]string) {
+	named := func(ids ...api.NodeID) string {
 		var all []string
 		for _, id := range ids {
 			if id != 0 {

@@ -19,12 +19,12 @@ import (
 const maxDriftListed = 1000
 
 type drift struct {
-	Kind     string     `json:"kind"`
-	Key      record.Doc `json:"key"`
-	Entry    record.Doc `json:"entry"`
-	Shard    uint32     `json:"index_shard"`
-	Repaired bool       `json:"repaired"`
-	Refusal  string     `json:"refusal,omitzero"`
+	Kind     string      `json:"kind"`
+	Key      record.Doc  `json:"key"`
+	Entry    record.Doc  `json:"entry"`
+	Shard    api.ShardID `json:"index_shard"`
+	Repaired bool        `json:"repaired"`
+	Refusal  string      `json:"refusal,omitzero"`
 }
 
 type verdict struct {

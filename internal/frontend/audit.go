@@ -188,7 +188,7 @@ func (p peer) Audit(_ context.Context, req *api.AuditRequest) (*api.AuditReply, 
 }
 
 // unreached names the nodes that a survey has no answer from. A replaced store's name has passed to another.
-func unreached[Answer any](nodes []*api.Node, answers map[uint32]Answer) (names []string) {
+func unreached[Answer any](nodes []*api.Node, answers map[api.NodeID]Answer) (names []string) {
 	for _, node := range nodes {
 		if _, ok := answers[node.Id]; !ok && node.State != api.Node_REPLACED {
 			names = append(names, node.Name)

@@ -55,7 +55,7 @@ func (p peer) ExchangeRevocations(ctx context.Context, theirs *api.RevocationLis
 }
 
 // exchange swaps revocation lists with nodes, and returns those that now have ours on their disks.
-func (s *Server) exchange(ctx context.Context, nodes []*api.Node) map[uint32]struct{} {
+func (s *Server) exchange(ctx context.Context, nodes []*api.Node) map[api.NodeID]struct{} {
 	return survey(ctx, s, nodes, func(ctx context.Context, node *api.Node, peer wire.PeerClient) (struct{}, bool) {
 		theirs, err := peer.ExchangeRevocations(ctx, &api.RevocationLists{Pem: s.Certs.Lists()})
 		if err != nil {

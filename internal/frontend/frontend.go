@@ -57,8 +57,8 @@ const (
 // Host is what a server needs of the replica host.
 type Host interface {
 	View() *topology.View
-	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
-	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
+	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Reports() (reports []*wire.Report, replicas int)
 	GiveUp(*wire.Lost)
 	Started() bool

@@ -75,7 +75,7 @@ func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
 	t.Run("on another", func(t *testing.T) { hangUpOnCalls(t, 2) })
 }
 
-func hangUpOnCalls(t *testing.T, gatewayNode uint32) {
+func hangUpOnCalls(t *testing.T, gatewayNode api.NodeID) {
 	s, addresses := listenAndServe(t)
 	runLoop(t, s)
 	host := &hostOfATable{view: new(topology.View).Apply(&api.Delta{

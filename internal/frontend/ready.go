@@ -30,7 +30,7 @@ const (
 // WatchReadiness keeps /readyz and gRPC's health service current until the context ends. It must follow Attach.
 func (s *Server) WatchReadiness(ctx context.Context) {
 	host := s.backend.Load().Host
-	var good uint32
+	var good api.ShardID
 	for {
 		if host.Started() {
 			good = s.findServingShard(host, good)
@@ -66,7 +66,7 @@ func (s *Server) ready() error {
 }
 
 // findServingShard returns a shard that has just answered a read, or 0.
-func (s *Server) findServingShard(host Host, last uint32) uint32 {
+func (s *Server) findServingShard(host Host, last api.ShardID) api.ShardID {
 	view := host.View()
 	if inService(view, view.Shard(last)) && probe(host, last) != 0 {
 		return last
@@ -83,10 +83,10 @@ func inService(view *topology.View, s *api.Shard) bool {
 }
 
 // sampleShards draws base shards. Half are this node's own, if it has so many, since a partition may leave it only those.
-func sampleShards(view *topology.View, self uint32) []uint32 {
+func sampleShards(view *topology.View, self api.NodeID) []api.ShardID {
 	shards := slices.DeleteFunc(view.Shards(), func(s *api.Shard) bool { return !inService(view, s) })
 	rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
-	var own, others []uint32
+	var own, others []api.ShardID
 	for _, s := range shards {
 		if len(own) < probeWidth/2 && slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == self }) {
 			own = append(own, s.Id)
@@ -98,9 +98,9 @@ func sampleShards(view *topology.View, self uint32) []uint32 {
 }
 
 // probe returns the first of some shards to answer a read, or 0.
-func probe(host Host, shards ...uint32) uint32 {
+func probe(host Host, shards ...api.ShardID) api.ShardID {
 	version := host.View().Version
-	answered := make(chan uint32, len(shards))
+	answered := make(chan api.ShardID, len(shards))
 	for _, id := range shards {
 		req := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{}}}
 		if id == api.CatalogShard {

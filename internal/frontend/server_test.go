@@ -40,7 +40,7 @@ type heldHost struct {
 	leaderless bool
 }
 
-func (h *heldHost) Call(_ uint32, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+func (h *heldHost) Call(_ api.ShardID, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	if h.leaderless {
 		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "no leader")})
 	} else {
@@ -52,7 +52,7 @@ func (*heldHost) Started() bool { return true }
 
 func (*heldHost) View() *topology.View { return &topology.View{Cluster: 7, Version: 1} }
 
-func (h *heldHost) Submit(_ uint32, _ *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
+func (h *heldHost) Submit(_ api.ShardID, _ *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.held, h.cancelled = append(h.held, respond), append(h.cancelled, cancelled)

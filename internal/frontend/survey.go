@@ -27,7 +27,7 @@ const (
 )
 
 func (s *Server) surveyStatus(ctx context.Context, view *topology.View) *api.StatusReply {
-	var emptied map[uint32]struct{}
+	var emptied map[api.NodeID]struct{}
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		emptied = survey(ctx, s, view.Nodes(), func(ctx context.Context, node *api.Node, peer wire.PeerClient) (struct{}, bool) {
@@ -41,7 +41,7 @@ func (s *Server) surveyStatus(ctx context.Context, view *topology.View) *api.Sta
 }
 
 // inspect returns the reports of those nodes that answer as themselves.
-func (s *Server) inspect(ctx context.Context, cluster uint64, nodes []*api.Node) map[uint32]catalog.Heard {
+func (s *Server) inspect(ctx context.Context, cluster uint64, nodes []*api.Node) map[api.NodeID]catalog.Heard {
 	return survey(ctx, s, nodes, func(ctx context.Context, node *api.Node, peer wire.PeerClient) (catalog.Heard, bool) {
 		found, err := peer.Inspect(ctx, &emptypb.Empty{})
 		if err != nil || found.Identity.GetCluster() != cluster || found.Identity.GetNode().GetStore() != node.Store {
@@ -132,17 +132,17 @@ func (a admin) addLost(ctx context.Context, lost *wire.Lost, view *topology.View
 // survey asks nodes side by side, and returns the answers that it got, by node.
 func survey[Answer any](ctx context.Context, s *Server, nodes []*api.Node,
 	ask func(context.Context, *api.Node, wire.PeerClient) (Answer, bool),
-) map[uint32]Answer {
+) map[api.NodeID]Answer {
 	return surveyWithin(ctx, s, nodes, surveyTimeout, ask)
 }
 
 func surveyWithin[Answer any](ctx context.Context, s *Server, nodes []*api.Node, timeout time.Duration,
 	ask func(context.Context, *api.Node, wire.PeerClient) (Answer, bool),
-) map[uint32]Answer {
+) map[api.NodeID]Answer {
 	var (
 		g       errgroup.Group
 		mu      sync.Mutex
-		answers = map[uint32]Answer{}
+		answers = map[api.NodeID]Answer{}
 	)
 	g.SetLimit(surveyWidth)
 	for _, node := range nodes {

@@ -59,7 +59,7 @@ func (n *node) exchangeAddresses(ctx context.Context, addresses []string) {
 
 // introduce has this node and those of its cluster at some addresses learn where each
 // other is. It returns where they believe the wanted nodes to be.
-func (n *node) introduce(ctx context.Context, addresses []string, wanted []uint32) []*api.Node {
+func (n *node) introduce(ctx context.Context, addresses []string, wanted []api.NodeID) []*api.Node {
 	self := n.transport.Identity()
 	hearsay := make([][]*api.Node, len(addresses))
 	var g errgroup.Group

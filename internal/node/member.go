@@ -177,7 +177,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	return context.Cause(ctx)
 }
 
-func (n *node) openShard(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+func (n *node) openShard(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	switch kind {
 	case api.Shard_CATALOG:
 		return catalog.Open(space, state, catalog.Options{AwayAfter: n.AwayAfter})

@@ -30,12 +30,12 @@ const TickInterval = 50 * time.Millisecond
 
 // Opener makes a shard's machine from its space and the last result of State,
 // which is nil for a new shard. Keys that begin with a zero byte are the host's.
-type Opener func(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) Machine
+type Opener func(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) Machine
 
 // Machine is a shard's replicated state.
 type Machine interface {
 	// Begin is called before the first command of each term is applied.
-	Begin(term uint64)
+	Begin(term api.Term)
 	// Apply carries out a committed command. The result goes to its proposer.
 	// The command's bytes never change, so the machine may keep them.
 	Apply(command []byte) any
@@ -90,7 +90,7 @@ type Env interface {
 	// failovers, so the request may arrive many times. Done is called exactly
 	// once, never from within Call, and with UNAVAILABLE after the timeout.
 	// Neither side may change a request once it is sent.
-	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	// Tell sends a request once, and wants no reply.
 	Tell(to Address, req *wire.Request)
 }
@@ -110,7 +110,7 @@ type Replica interface {
 // Term is an Env for a leader.
 type Term interface {
 	Replica
-	Number() uint64
+	Number() api.Term
 	// Propose logs a command, which must not begin with a zero byte. Commands apply in the order proposed, and done,
 	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))
@@ -122,14 +122,17 @@ type Term interface {
 }
 
 // Address names a shard's replica on one node. Shard 0 is the node's Agent.
-type Address struct{ Node, Shard uint32 }
+type Address struct {
+	Node  api.NodeID
+	Shard api.ShardID
+}
 
 // Agent speaks for the node as a whole. It runs on a lane as a Leader does.
 type Agent interface {
 	Serve(*Request)
 	Tick()
 	// Met is told of a node that can be reached, though the view does not list it.
-	Met(node uint32)
+	Met(node api.NodeID)
 }
 
 // AgentEnv is an Env for an agent.

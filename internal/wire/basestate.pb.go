@@ -84,7 +84,7 @@ type BaseCommand struct {
 	// A scan's new cursor.
 	Scanned *Scan `protobuf:"bytes,3,opt,name=scanned,proto3" json:"scanned,omitempty"`
 	// The change log goes, up to this LSN.
-	Trim uint64 `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
+	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
 	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
 	// A retry has found this result, which is not to expire.
@@ -146,7 +146,7 @@ func (x *BaseCommand) GetScanned() *Scan {
 	return nil
 }
 
-func (x *BaseCommand) GetTrim() uint64 {
+func (x *BaseCommand) GetTrim() api.LSN {
 	if x != nil {
 		return x.Trim
 	}
@@ -332,7 +332,7 @@ func (x *Commit) GetFutureId() bool {
 // Stored is a record as a base shard keeps it.
 type Stored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version       api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	Widths        []*Width               `protobuf:"bytes,3,rep,name=widths,proto3" json:"widths,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -369,7 +369,7 @@ func (*Stored) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Stored) GetVersion() uint64 {
+func (x *Stored) GetVersion() api.LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -394,7 +394,7 @@ func (x *Stored) GetWidths() []*Width {
 // not the one frozen in the build.
 type Width struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Width         uint32                 `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -430,7 +430,7 @@ func (*Width) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Width) GetBuild() uint32 {
+func (x *Width) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -447,7 +447,7 @@ func (x *Width) GetWidth() uint32 {
 // IdempotencyRecord is the result of a write, as it is kept under a request id.
 type IdempotencyRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version       api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	Refusal       *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -485,7 +485,7 @@ func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *IdempotencyRecord) GetVersion() uint64 {
+func (x *IdempotencyRecord) GetVersion() api.LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -700,9 +700,9 @@ func (x *ChangeBatch) GetMutations() []*Mutation {
 // Scan is how far a base shard has come with one build.
 type Scan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The build's stream of changes starts after this LSN.
-	Start uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Start api.LSN `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Every destination has the records below this key.
 	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Rows   uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -743,14 +743,14 @@ func (*Scan) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Scan) GetBuild() uint32 {
+func (x *Scan) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *Scan) GetStart() uint64 {
+func (x *Scan) GetStart() api.LSN {
 	if x != nil {
 		return x.Start
 	}
@@ -875,14 +875,14 @@ func (x *Epoch) GetOwnIds() uint64 {
 
 type BaseState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Lsn      uint64                 `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Lsn      api.LSN                `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
 	Resolved *Attempt               `protobuf:"bytes,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	Rows     uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	Scans    []*Scan                `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
 	// The change log holds the changes in (trimmed, lsn], and these bytes of all that were logged.
-	Trimmed  uint64 `protobuf:"varint,5,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	LogStart uint64 `protobuf:"varint,6,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
-	LogEnd   uint64 `protobuf:"varint,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	Trimmed  api.LSN `protobuf:"varint,5,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	LogStart uint64  `protobuf:"varint,6,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
+	LogEnd   uint64  `protobuf:"varint,7,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	// Oldest first.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record has ever had a greater key.
@@ -891,7 +891,7 @@ type BaseState struct {
 	Expired    []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	Tombstones *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The last LSN of each earlier era.
-	Skips         []uint64 `protobuf:"varint,20,rep,packed,name=skips,proto3" json:"skips,omitempty"`
+	Skips         []api.LSN `protobuf:"varint,20,rep,packed,name=skips,proto3" json:"skips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,7 +926,7 @@ func (*BaseState) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *BaseState) GetLsn() uint64 {
+func (x *BaseState) GetLsn() api.LSN {
 	if x != nil {
 		return x.Lsn
 	}
@@ -954,7 +954,7 @@ func (x *BaseState) GetScans() []*Scan {
 	return nil
 }
 
-func (x *BaseState) GetTrimmed() uint64 {
+func (x *BaseState) GetTrimmed() api.LSN {
 	if x != nil {
 		return x.Trimmed
 	}
@@ -1003,7 +1003,7 @@ func (x *BaseState) GetTombstones() *Tombstones {
 	return nil
 }
 
-func (x *BaseState) GetSkips() []uint64 {
+func (x *BaseState) GetSkips() []api.LSN {
 	if x != nil {
 		return x.Skips
 	}
@@ -1014,12 +1014,12 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/usedids.proto\"\xa6\x02\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/usedids.proto\"\xaf\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
-	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x12\n" +
-	"\x04trim\x18\x04 \x01(\x04R\x04trim\x12\x10\n" +
+	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
+	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
 	"\x03age\x18\x05 \x01(\bR\x03age\x128\n" +
 	"\ttombstone\x18\n" +
 	" \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12'\n" +
@@ -1046,16 +1046,16 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06CREATE\x10\x01\x12\v\n" +
 	"\aREPLACE\x10\x02\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x03\"j\n" +
-	"\x06Stored\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06DELETE\x10\x03\"s\n" +
+	"\x06Stored\x12!\n" +
+	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
-	"\x06widths\x18\x03 \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\"3\n" +
-	"\x05Width\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"\x97\x01\n" +
-	"\x11IdempotencyRecord\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06widths\x18\x03 \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\"@\n" +
+	"\x05Width\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\xa0\x01\n" +
+	"\x11IdempotencyRecord\x12!\n" +
+	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"a\n" +
@@ -1073,10 +1073,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"nextToDrop\x123\n" +
 	"\adropped\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\adropped\"F\n" +
 	"\vChangeBatch\x127\n" +
-	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xb0\x01\n" +
-	"\x04Scan\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x16\n" +
+	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xc6\x01\n" +
+	"\x04Scan\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x1d\n" +
+	"\x05start\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
@@ -1087,13 +1087,13 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\x12\x17\n" +
-	"\aown_ids\x18\x06 \x01(\x04R\x06ownIds\"\xb7\x03\n" +
-	"\tBaseState\x12\x10\n" +
-	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x124\n" +
+	"\aown_ids\x18\x06 \x01(\x04R\x06ownIds\"\xd2\x03\n" +
+	"\tBaseState\x12\x19\n" +
+	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12+\n" +
-	"\x05scans\x18\x04 \x03(\v2\x15.ledgerline.wire.ScanR\x05scans\x12\x18\n" +
-	"\atrimmed\x18\x05 \x01(\x04R\atrimmed\x12\x1b\n" +
+	"\x05scans\x18\x04 \x03(\v2\x15.ledgerline.wire.ScanR\x05scans\x12!\n" +
+	"\atrimmed\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\atrimmed\x12\x1b\n" +
 	"\tlog_start\x18\x06 \x01(\x04R\blogStart\x12\x17\n" +
 	"\alog_end\x18\a \x01(\x04R\x06logEnd\x12.\n" +
 	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochs\x12\x19\n" +
@@ -1101,8 +1101,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12;\n" +
 	"\n" +
 	"tombstones\x18\x0f \x01(\v2\x1b.ledgerline.wire.TombstonesR\n" +
-	"tombstones\x12\x14\n" +
-	"\x05skips\x18\x14 \x03(\x04R\x05skipsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"tombstones\x12\x1d\n" +
+	"\x05skips\x18\x14 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x05skipsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once

@@ -383,7 +383,7 @@ func (m *BaseState) CloneVT() *BaseState {
 		r.Expired = tmpContainer
 	}
 	if rhs := m.Skips; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Skips = tmpContainer
 	}
@@ -2426,7 +2426,7 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Trim |= uint64(b&0x7F) << shift
+				m.Trim |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2991,7 +2991,7 @@ func (m *Stored) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3126,7 +3126,7 @@ func (m *Width) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3215,7 +3215,7 @@ func (m *IdempotencyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3795,7 +3795,7 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3814,7 +3814,7 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Start |= uint64(b&0x7F) << shift
+				m.Start |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4188,7 +4188,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lsn |= uint64(b&0x7F) << shift
+				m.Lsn |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4296,7 +4296,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Trimmed |= uint64(b&0x7F) << shift
+				m.Trimmed |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4476,7 +4476,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4486,7 +4486,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4527,10 +4527,10 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Skips) == 0 {
-					m.Skips = make([]uint64, 0, elementCount)
+					m.Skips = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4540,7 +4540,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

@@ -287,7 +287,7 @@ func (x *Eras) GetEras() []uint64 {
 type CatalogReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Delta *api.Delta             `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
-	Node  uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node  api.NodeID             `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The leader lacks the earlier heartbeats, so the next must be whole.
 	Resend        bool                  `protobuf:"varint,3,opt,name=resend,proto3" json:"resend,omitempty"`
 	Alter         *api.AlterReply       `protobuf:"bytes,4,opt,name=alter,proto3" json:"alter,omitempty"`
@@ -334,7 +334,7 @@ func (x *CatalogReply) GetDelta() *api.Delta {
 	return nil
 }
 
-func (x *CatalogReply) GetNode() uint32 {
+func (x *CatalogReply) GetNode() api.NodeID {
 	if x != nil {
 		return x.Node
 	}
@@ -374,8 +374,8 @@ type Lost struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// All of these nodes' replicas.
-	Nodes         []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	Replicas      []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Nodes         []api.NodeID    `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Replicas      []api.ReplicaID `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,14 +417,14 @@ func (x *Lost) GetCluster() uint64 {
 	return 0
 }
 
-func (x *Lost) GetNodes() []uint32 {
+func (x *Lost) GetNodes() []api.NodeID {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
 }
 
-func (x *Lost) GetReplicas() []uint64 {
+func (x *Lost) GetReplicas() []api.ReplicaID {
 	if x != nil {
 		return x.Replicas
 	}
@@ -487,7 +487,7 @@ func (x *Join) GetRun() uint64 {
 
 type Heartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node        api.NodeID             `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Run         uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,25,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Rises by one with each heartbeat of a run.
@@ -499,9 +499,9 @@ type Heartbeat struct {
 	Replicas     uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// `reports` has every report. Otherwise it has those that changed since the
 	// last heartbeat, and `ended` has the shards that no longer report.
-	Whole   bool      `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
-	Reports []*Report `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
-	Ended   []uint32  `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Whole   bool          `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	Reports []*Report     `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
+	Ended   []api.ShardID `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// The node's addresses, zone and founders, if its copy of the catalog has others.
 	Moved *api.Node `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
 	// What the node may use, which bounds the schema. 0 if it does not say.
@@ -544,7 +544,7 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Heartbeat) GetNode() uint32 {
+func (x *Heartbeat) GetNode() api.NodeID {
 	if x != nil {
 		return x.Node
 	}
@@ -607,7 +607,7 @@ func (x *Heartbeat) GetReports() []*Report {
 	return nil
 }
 
-func (x *Heartbeat) GetEnded() []uint32 {
+func (x *Heartbeat) GetEnded() []api.ShardID {
 	if x != nil {
 		return x.Ended
 	}
@@ -791,11 +791,11 @@ func (x *DroppedTable) GetUsedIds() *UsedIds {
 // LastIds holds the highest ids ever given out.
 type LastIds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Table         uint32                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
-	Build         uint32                 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
-	Shard         uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
-	Replica       uint64                 `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
+	Node          api.NodeID             `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Table         api.TableID            `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Build         api.BuildID            `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
+	Shard         api.ShardID            `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	Replica       api.ReplicaID          `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
 	ApiKey        uint32                 `protobuf:"varint,6,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
 	Drop          uint32                 `protobuf:"varint,7,opt,name=drop,proto3" json:"drop,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -832,35 +832,35 @@ func (*LastIds) Descriptor() ([]byte, []int) {
 	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *LastIds) GetNode() uint32 {
+func (x *LastIds) GetNode() api.NodeID {
 	if x != nil {
 		return x.Node
 	}
 	return 0
 }
 
-func (x *LastIds) GetTable() uint32 {
+func (x *LastIds) GetTable() api.TableID {
 	if x != nil {
 		return x.Table
 	}
 	return 0
 }
 
-func (x *LastIds) GetBuild() uint32 {
+func (x *LastIds) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *LastIds) GetShard() uint32 {
+func (x *LastIds) GetShard() api.ShardID {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *LastIds) GetReplica() uint64 {
+func (x *LastIds) GetReplica() api.ReplicaID {
 	if x != nil {
 		return x.Replica
 	}
@@ -889,8 +889,8 @@ type AlterOutcome struct {
 	Code    uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// What it was about.
-	Table uint32 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
-	Build uint32 `protobuf:"varint,5,opt,name=build,proto3" json:"build,omitempty"`
+	Table api.TableID `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
+	Build api.BuildID `protobuf:"varint,5,opt,name=build,proto3" json:"build,omitempty"`
 	// Of the request, to tell it from another under the same id.
 	Fingerprint   uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -948,14 +948,14 @@ func (x *AlterOutcome) GetMessage() string {
 	return ""
 }
 
-func (x *AlterOutcome) GetTable() uint32 {
+func (x *AlterOutcome) GetTable() api.TableID {
 	if x != nil {
 		return x.Table
 	}
 	return 0
 }
 
-func (x *AlterOutcome) GetBuild() uint32 {
+func (x *AlterOutcome) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -1051,7 +1051,7 @@ var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/usedids.proto\"\x81\x04\n" +
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/usedids.proto\"\x81\x04\n" +
 	"\x0eCatalogRequest\x12+\n" +
 	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
@@ -1065,23 +1065,26 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x04eras\x18\x15 \x01(\v2\x15.ledgerline.wire.ErasH\x00R\x04erasB\x04\n" +
 	"\x02op\"\x1a\n" +
 	"\x04Eras\x12\x12\n" +
-	"\x04eras\x18\x01 \x03(\x06R\x04eras\"\x8f\x02\n" +
+	"\x04eras\x18\x01 \x03(\x06R\x04eras\"\x9b\x02\n" +
 	"\fCatalogReply\x12*\n" +
-	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
+	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x1e\n" +
+	"\x04node\x18\x02 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x16\n" +
 	"\x06resend\x18\x03 \x01(\bR\x06resend\x12/\n" +
 	"\x05alter\x18\x04 \x01(\v2\x19.ledgerline.v1.AlterReplyR\x05alter\x12B\n" +
 	"\findex_status\x18\x05 \x01(\v2\x1f.ledgerline.v1.IndexStatusReplyR\vindexStatus\x122\n" +
-	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"R\n" +
+	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"m\n" +
 	"\x04Lost\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\x04R\breplicas\"A\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
+	"\x05nodes\x18\x02 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x05nodes\x12)\n" +
+	"\breplicas\x18\x03 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\breplicas\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\x97\x04\n" +
-	"\tHeartbeat\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xb0\x04\n" +
+	"\tHeartbeat\x12\x1e\n" +
+	"\x04node\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x19 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
@@ -1089,8 +1092,8 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\rsaved_version\x18\x14 \x01(\x04R\fsavedVersion\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x121\n" +
-	"\areports\x18\a \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12\x14\n" +
-	"\x05ended\x18\b \x03(\rR\x05ended\x12)\n" +
+	"\areports\x18\a \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12!\n" +
+	"\x05ended\x18\b \x03(\rB\v\xca\xf3\x18\aShardIDR\x05ended\x12)\n" +
 	"\x05moved\x18\t \x01(\v2\x13.ledgerline.v1.NodeR\x05moved\x12!\n" +
 	"\fmemory_bytes\x18( \x01(\x04R\vmemoryBytes\x12\x14\n" +
 	"\x05lanes\x18) \x01(\rR\x05lanes\x120\n" +
@@ -1106,22 +1109,23 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\fDroppedTable\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
-	"\bused_ids\x18\x03 \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\xa6\x01\n" +
-	"\aLastIds\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\rR\x05table\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\rR\x05build\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
-	"\areplica\x18\x05 \x01(\x04R\areplica\x12\x17\n" +
+	"\bused_ids\x18\x03 \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\xe8\x01\n" +
+	"\aLastIds\x12\x1e\n" +
+	"\x04node\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12!\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12!\n" +
+	"\x05build\x18\x03 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
+	"\x05shard\x18\x04 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12'\n" +
+	"\areplica\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x17\n" +
 	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\x12\x12\n" +
-	"\x04drop\x18\a \x01(\rR\x04drop\"\xa9\x01\n" +
+	"\x04drop\x18\a \x01(\rR\x04drop\"\xc3\x01\n" +
 	"\fAlterOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\x12\x14\n" +
-	"\x05table\x18\x04 \x01(\rR\x05table\x12\x14\n" +
-	"\x05build\x18\x05 \x01(\rR\x05build\x12 \n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12!\n" +
+	"\x05table\x18\x04 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12!\n" +
+	"\x05build\x18\x05 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12 \n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\x06R\vfingerprint\"\xa4\x01\n" +
 	"\fCatalogState\x12\x18\n" +

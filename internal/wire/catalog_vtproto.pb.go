@@ -235,12 +235,12 @@ func (m *Lost) CloneVT() *Lost {
 	r := new(Lost)
 	r.Cluster = m.Cluster
 	if rhs := m.Nodes; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Nodes = tmpContainer
 	}
 	if rhs := m.Replicas; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Replicas = tmpContainer
 	}
@@ -302,7 +302,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 		r.Reports = tmpContainer
 	}
 	if rhs := m.Ended; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]api.ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Ended = tmpContainer
 	}
@@ -3560,7 +3560,7 @@ func (m *CatalogReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
+				m.Node |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3780,7 +3780,7 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v api.NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3790,7 +3790,7 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= api.NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3831,10 +3831,10 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Nodes) == 0 {
-					m.Nodes = make([]uint32, 0, elementCount)
+					m.Nodes = make([]api.NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v api.NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3844,7 +3844,7 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= api.NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3856,7 +3856,7 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType == 0 {
-				var v uint64
+				var v api.ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3866,7 +3866,7 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3907,10 +3907,10 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Replicas) == 0 {
-					m.Replicas = make([]uint64, 0, elementCount)
+					m.Replicas = make([]api.ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3920,7 +3920,7 @@ func (m *Lost) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4100,7 +4100,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
+				m.Node |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4228,7 +4228,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType == 0 {
-				var v uint32
+				var v api.ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4238,7 +4238,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= api.ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4279,10 +4279,10 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Ended) == 0 {
-					m.Ended = make([]uint32, 0, elementCount)
+					m.Ended = make([]api.ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v api.ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4292,7 +4292,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= api.ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4953,7 +4953,7 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
+				m.Node |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4972,7 +4972,7 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Table |= uint32(b&0x7F) << shift
+				m.Table |= api.TableID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4991,7 +4991,7 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5010,7 +5010,7 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5029,7 +5029,7 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
+				m.Replica |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5202,7 +5202,7 @@ func (m *AlterOutcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Table |= uint32(b&0x7F) << shift
+				m.Table |= api.TableID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5221,7 +5221,7 @@ func (m *AlterOutcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

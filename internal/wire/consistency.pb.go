@@ -134,7 +134,7 @@ type CheckVerdict struct {
 	From   []byte                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	Result *api.CheckReplicasReply `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// The replicas that must give up their state.
-	Rebuild []uint64 `protobuf:"varint,3,rep,packed,name=rebuild,proto3" json:"rebuild,omitempty"`
+	Rebuild []api.ReplicaID `protobuf:"varint,3,rep,packed,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// The leader's wall clock, in Unix seconds.
 	At            int64 `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -185,7 +185,7 @@ func (x *CheckVerdict) GetResult() *api.CheckReplicasReply {
 	return nil
 }
 
-func (x *CheckVerdict) GetRebuild() []uint64 {
+func (x *CheckVerdict) GetRebuild() []api.ReplicaID {
 	if x != nil {
 		return x.Rebuild
 	}
@@ -203,7 +203,7 @@ func (x *CheckVerdict) GetAt() int64 {
 type Checksum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	From  api.ReplicaID          `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The replica has none, and never will: it has restarted, or skipped the entry.
 	Missed bool   `protobuf:"varint,3,opt,name=missed,proto3" json:"missed,omitempty"`
 	Sum    uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
@@ -251,7 +251,7 @@ func (x *Checksum) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Checksum) GetFrom() uint64 {
+func (x *Checksum) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
@@ -290,21 +290,21 @@ var File_internal_wire_consistency_proto protoreflect.FileDescriptor
 
 const file_internal_wire_consistency_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/consistency.proto\x12\x0fledgerline.wire\x1a\x15api/consistency.proto\"w\n" +
+	"\x1finternal/wire/consistency.proto\x12\x0fledgerline.wire\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"w\n" +
 	"\fCheckCommand\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.ledgerline.wire.CheckSpanR\x04span\x127\n" +
 	"\averdict\x18\x02 \x01(\v2\x1d.ledgerline.wire.CheckVerdictR\averdict\"5\n" +
 	"\tCheckSpan\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x87\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x96\x01\n" +
 	"\fCheckVerdict\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x129\n" +
-	"\x06result\x18\x02 \x01(\v2!.ledgerline.v1.CheckReplicasReplyR\x06result\x12\x18\n" +
-	"\arebuild\x18\x03 \x03(\x04R\arebuild\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\x88\x01\n" +
+	"\x06result\x18\x02 \x01(\v2!.ledgerline.v1.CheckReplicasReplyR\x06result\x12'\n" +
+	"\arebuild\x18\x03 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\arebuild\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\x97\x01\n" +
 	"\bChecksum\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x16\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
+	"\x04from\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x16\n" +
 	"\x06missed\x18\x03 \x01(\bR\x06missed\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x12\n" +

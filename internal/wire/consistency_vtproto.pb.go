@@ -82,7 +82,7 @@ func (m *CheckVerdict) CloneVT() *CheckVerdict {
 		}
 	}
 	if rhs := m.Rebuild; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Rebuild = tmpContainer
 	}
@@ -925,7 +925,7 @@ func (m *CheckVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType == 0 {
-				var v uint64
+				var v api.ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -935,7 +935,7 @@ func (m *CheckVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -976,10 +976,10 @@ func (m *CheckVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Rebuild) == 0 {
-					m.Rebuild = make([]uint64, 0, elementCount)
+					m.Rebuild = make([]api.ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -989,7 +989,7 @@ func (m *CheckVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1102,7 +1102,7 @@ func (m *Checksum) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -71,8 +71,8 @@ func (x *Frame) GetEnvelopes() []*Envelope {
 // Envelope goes from one shard's replica to another's. Shard 0 is the node itself.
 type Envelope struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	ToShard   uint32                 `protobuf:"varint,1,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
-	FromShard uint32                 `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard   api.ShardID            `protobuf:"varint,1,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	FromShard api.ShardID            `protobuf:"varint,2,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	// Pairs a reply with its request. A request without it wants no reply.
 	Call uint64 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`
 	// With a request: the caller is making the ReadIndex round itself.
@@ -82,9 +82,9 @@ type Envelope struct {
 	// With a reply: its request was urgent.
 	Urgent bool `protobuf:"varint,41,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// To a node that is to forward it: the node that it is for.
-	NextHop uint32 `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
+	NextHop api.NodeID `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// From a node that has forwarded it: the node that sent it.
-	Origin uint32 `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin api.NodeID `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
 	// With either: the node in the middle may hold it until its next tick.
 	Batch bool `protobuf:"varint,32,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Between the replicas of a shard: the hash of the sender's crash vector.
@@ -138,14 +138,14 @@ func (*Envelope) Descriptor() ([]byte, []int) {
 	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Envelope) GetToShard() uint32 {
+func (x *Envelope) GetToShard() api.ShardID {
 	if x != nil {
 		return x.ToShard
 	}
 	return 0
 }
 
-func (x *Envelope) GetFromShard() uint32 {
+func (x *Envelope) GetFromShard() api.ShardID {
 	if x != nil {
 		return x.FromShard
 	}
@@ -180,14 +180,14 @@ func (x *Envelope) GetUrgent() bool {
 	return false
 }
 
-func (x *Envelope) GetNextHop() uint32 {
+func (x *Envelope) GetNextHop() api.NodeID {
 	if x != nil {
 		return x.NextHop
 	}
 	return 0
 }
 
-func (x *Envelope) GetOrigin() uint32 {
+func (x *Envelope) GetOrigin() api.NodeID {
 	if x != nil {
 		return x.Origin
 	}
@@ -407,7 +407,7 @@ type Request struct {
 	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	TimeoutMs      uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// From a client: see NativeRequest.
-	NextHop uint32 `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
+	NextHop api.NodeID `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
 	// A follower may answer a read, though it must ask its leader how far to catch up.
@@ -483,7 +483,7 @@ func (x *Request) GetTimeoutMs() uint32 {
 	return 0
 }
 
-func (x *Request) GetNextHop() uint32 {
+func (x *Request) GetNextHop() api.NodeID {
 	if x != nil {
 		return x.NextHop
 	}
@@ -1049,7 +1049,7 @@ func (x *Reply) GetExpect() *ExpectReply {
 	return nil
 }
 
-func (x *Reply) GetMarkedInTerm() uint64 {
+func (x *Reply) GetMarkedInTerm() api.Term {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_MarkedInTerm); ok {
 			return x.MarkedInTerm
@@ -1144,7 +1144,7 @@ type Reply_Expect struct {
 
 type Reply_MarkedInTerm struct {
 	// To a leave mark: the term of the index shard's leader that holds it.
-	MarkedInTerm uint64 `protobuf:"varint,9,opt,name=marked_in_term,json=markedInTerm,proto3,oneof"`
+	MarkedInTerm api.Term `protobuf:"varint,9,opt,name=marked_in_term,json=markedInTerm,proto3,oneof"`
 }
 
 type Reply_Inspect struct {
@@ -1199,21 +1199,23 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x99\b\n" +
-	"\bEnvelope\x12\x19\n" +
-	"\bto_shard\x18\x01 \x01(\rR\atoShard\x12\x1d\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xcb\b\n" +
+	"\bEnvelope\x12&\n" +
+	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
-	"from_shard\x18\x02 \x01(\rR\tfromShard\x12\x12\n" +
+	"from_shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\tfromShard\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\x04R\x04call\x12#\n" +
 	"\rcaller_checks\x18\r \x01(\bR\fcallerChecks\x12;\n" +
 	"\n" +
 	"leadership\x18\x0e \x01(\v2\x1b.ledgerline.wire.LeadershipR\n" +
 	"leadership\x12\x16\n" +
-	"\x06urgent\x18) \x01(\bR\x06urgent\x12\x19\n" +
-	"\bnext_hop\x18\x1e \x01(\rR\anextHop\x12\x16\n" +
-	"\x06origin\x18\x1f \x01(\rR\x06origin\x12\x14\n" +
+	"\x06urgent\x18) \x01(\bR\x06urgent\x12%\n" +
+	"\bnext_hop\x18\x1e \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\"\n" +
+	"\x06origin\x18\x1f \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06origin\x12\x14\n" +
 	"\x05batch\x18  \x01(\bR\x05batch\x12\x1f\n" +
 	"\vvector_hash\x18( \x01(\x06R\n" +
 	"vectorHash\x122\n" +
@@ -1231,12 +1233,13 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12>\n" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
-	"\x04body\"\xa6\t\n" +
+	"\x04body\"\xb2\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x19\n" +
-	"\bnext_hop\x18\x1e \x01(\rR\anextHop\x12\x18\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
+	"\bnext_hop\x18\x1e \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x18\n" +
 	"\aaccount\x18( \x01(\x04R\aaccount\x12\x1f\n" +
 	"\vany_replica\x18) \x01(\bR\n" +
 	"anyReplica\x123\n" +
@@ -1264,7 +1267,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xb1\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xbb\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
@@ -1278,8 +1281,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05flush\x18\x17 \x01(\v2\x1b.ledgerline.wire.FlushReplyH\x00R\x05flush\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
-	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x12&\n" +
-	"\x0emarked_in_term\x18\t \x01(\x04H\x00R\fmarkedInTerm\x129\n" +
+	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x120\n" +
+	"\x0emarked_in_term\x18\t \x01(\x04B\b\xca\xf3\x18\x04TermH\x00R\fmarkedInTerm\x129\n" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x128\n" +
 	"\n" +
 	"read_index\x18. \x01(\v2\x17.ledgerline.wire.LogEndH\x00R\treadIndex\x12J\n" +

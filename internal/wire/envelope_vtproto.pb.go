@@ -4448,7 +4448,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ToShard |= uint32(b&0x7F) << shift
+				m.ToShard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4467,7 +4467,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FromShard |= uint32(b&0x7F) << shift
+				m.FromShard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4971,7 +4971,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NextHop |= uint32(b&0x7F) << shift
+				m.NextHop |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4990,7 +4990,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Origin |= uint32(b&0x7F) << shift
+				m.Origin |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6064,7 +6064,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NextHop |= uint32(b&0x7F) << shift
+				m.NextHop |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6729,7 +6729,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MarkedInTerm", wireType)
 			}
-			var v uint64
+			var v api.Term
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6739,7 +6739,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				v |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -75,7 +75,7 @@ func (Mutation_Op) EnumDescriptor() ([]byte, []int) {
 // Attempt numbers one try at a write. Attempts are ordered by term, then sequence.
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Term          api.Term               `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -111,7 +111,7 @@ func (*Attempt) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Attempt) GetTerm() uint64 {
+func (x *Attempt) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -129,7 +129,7 @@ func (x *Attempt) GetSequence() uint64 {
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index shard. It belongs to one build, so it names the build too.
-	Shard uint32      `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard api.ShardID `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Op    Mutation_Op `protobuf:"varint,2,opt,name=op,proto3,enum=ledgerline.wire.Mutation_Op" json:"op,omitempty"`
 	Key   []byte      `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Where in the key the sort fields begin, and where the record's key does.
@@ -138,7 +138,7 @@ type Mutation struct {
 	// A Document: what a row shows.
 	Fields []byte `protobuf:"bytes,6,opt,name=fields,proto3" json:"fields,omitempty"`
 	// The change's LSN, or in a chunk the record's version.
-	Version       uint64   `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version       api.LSN  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Attempt       *Attempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -174,7 +174,7 @@ func (*Mutation) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Mutation) GetShard() uint32 {
+func (x *Mutation) GetShard() api.ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -216,7 +216,7 @@ func (x *Mutation) GetFields() []byte {
 	return nil
 }
 
-func (x *Mutation) GetVersion() uint64 {
+func (x *Mutation) GetVersion() api.LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -233,7 +233,7 @@ func (x *Mutation) GetAttempt() *Attempt {
 // FullDisk names a node whose disk cannot take every write.
 type FullDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node          api.NodeID             `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	State         api.Disk_State         `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerline.v1.Disk_State" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -269,7 +269,7 @@ func (*FullDisk) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *FullDisk) GetNode() uint32 {
+func (x *FullDisk) GetNode() api.NodeID {
 	if x != nil {
 		return x.Node
 	}
@@ -287,16 +287,16 @@ func (x *FullDisk) GetState() api.Disk_State {
 // subscription to those that follow.
 type Fetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The changes up to here are in the index shard's replicated state.
-	Checkpoint uint64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint api.LSN `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Those up to here have arrived.
-	Received uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	Received api.LSN `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
 	// No feed has been missed, so the source may go on from what it last sent.
 	InStep bool `protobuf:"varint,4,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
 	// If not 0, any replica that has applied this LSN may answer at once. A leader that has not answers after a barrier.
-	Needed     uint64 `protobuf:"varint,5,opt,name=needed,proto3" json:"needed,omitempty"`
-	WantsLease bool   `protobuf:"varint,6,opt,name=wants_lease,json=wantsLease,proto3" json:"wants_lease,omitempty"`
+	Needed     api.LSN `protobuf:"varint,5,opt,name=needed,proto3" json:"needed,omitempty"`
+	WantsLease bool    `protobuf:"varint,6,opt,name=wants_lease,json=wantsLease,proto3" json:"wants_lease,omitempty"`
 	// How long changes wait at the index shard, if it is falling behind.
 	BacklogMs uint32 `protobuf:"varint,7,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// Set if one of the index shard's replicas is short of disk.
@@ -306,7 +306,7 @@ type Fetch struct {
 	// Nobody waits for the answer, so it may wait to share a ReadIndex round, or a batching proxy's frame.
 	Routine bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	// That of the index shard's leader.
-	Term          uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	Term          api.Term `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,21 +341,21 @@ func (*Fetch) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Fetch) GetBuild() uint32 {
+func (x *Fetch) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
 	return 0
 }
 
-func (x *Fetch) GetCheckpoint() uint64 {
+func (x *Fetch) GetCheckpoint() api.LSN {
 	if x != nil {
 		return x.Checkpoint
 	}
 	return 0
 }
 
-func (x *Fetch) GetReceived() uint64 {
+func (x *Fetch) GetReceived() api.LSN {
 	if x != nil {
 		return x.Received
 	}
@@ -369,7 +369,7 @@ func (x *Fetch) GetInStep() bool {
 	return false
 }
 
-func (x *Fetch) GetNeeded() uint64 {
+func (x *Fetch) GetNeeded() api.LSN {
 	if x != nil {
 		return x.Needed
 	}
@@ -411,7 +411,7 @@ func (x *Fetch) GetRoutine() bool {
 	return false
 }
 
-func (x *Fetch) GetTerm() uint64 {
+func (x *Fetch) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -421,8 +421,8 @@ func (x *Fetch) GetTerm() uint64 {
 // Feed holds all that a source's changes in (after, through] do to one index shard.
 type Feed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	After     uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Through   uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	After     api.LSN                `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through   api.LSN                `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Mutations []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Every attempt below it was decided at or before `through`.
 	Resolved *Attempt `protobuf:"bytes,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
@@ -467,14 +467,14 @@ func (*Feed) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Feed) GetAfter() uint64 {
+func (x *Feed) GetAfter() api.LSN {
 	if x != nil {
 		return x.After
 	}
 	return 0
 }
 
-func (x *Feed) GetThrough() uint64 {
+func (x *Feed) GetThrough() api.LSN {
 	if x != nil {
 		return x.Through
 	}
@@ -528,8 +528,8 @@ func (x *Feed) GetTrimmed() bool {
 type Flush struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Base shards, and an LSN for each.
-	Sources       []uint32 `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
-	Lsns          []uint64 `protobuf:"varint,2,rep,packed,name=lsns,proto3" json:"lsns,omitempty"`
+	Sources       []api.ShardID `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	Lsns          []api.LSN     `protobuf:"varint,2,rep,packed,name=lsns,proto3" json:"lsns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,14 +564,14 @@ func (*Flush) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Flush) GetSources() []uint32 {
+func (x *Flush) GetSources() []api.ShardID {
 	if x != nil {
 		return x.Sources
 	}
 	return nil
 }
 
-func (x *Flush) GetLsns() []uint64 {
+func (x *Flush) GetLsns() []api.LSN {
 	if x != nil {
 		return x.Lsns
 	}
@@ -691,7 +691,7 @@ type Chunk struct {
 	// Sent when every destination has every entry.
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// The entries reflect every change up to here. With `done`: no chunk was read at a later LSN.
-	Lsn           uint64 `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Lsn           api.LSN `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,7 +740,7 @@ func (x *Chunk) GetDone() bool {
 	return false
 }
 
-func (x *Chunk) GetLsn() uint64 {
+func (x *Chunk) GetLsn() api.LSN {
 	if x != nil {
 		return x.Lsn
 	}
@@ -797,7 +797,7 @@ type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Unless 0, the read is refused once the shard has logged this build's removal.
-	Build uint32 `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
+	Build api.BuildID `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
 	// If not 0, the caller has room for records of this size, on average.
 	RecordBytes   uint32 `protobuf:"varint,3,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -841,7 +841,7 @@ func (x *Read) GetKeys() [][]byte {
 	return nil
 }
 
-func (x *Read) GetBuild() uint32 {
+func (x *Read) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -858,9 +858,9 @@ func (x *Read) GetRecordBytes() uint32 {
 type ReadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each key. An absent record has version 0.
-	Records  [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Lsn      uint64   `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Records  [][]byte  `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Versions []api.LSN `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Lsn      api.LSN   `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
 	// If not 0, the records did not fit and none is sent. This is the size of a large one.
 	RecordBytes   uint32 `protobuf:"varint,4,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -904,14 +904,14 @@ func (x *ReadReply) GetRecords() [][]byte {
 	return nil
 }
 
-func (x *ReadReply) GetVersions() []uint64 {
+func (x *ReadReply) GetVersions() []api.LSN {
 	if x != nil {
 		return x.Versions
 	}
 	return nil
 }
 
-func (x *ReadReply) GetLsn() uint64 {
+func (x *ReadReply) GetLsn() api.LSN {
 	if x != nil {
 		return x.Lsn
 	}
@@ -931,7 +931,7 @@ type BucketReply struct {
 	Keys      [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	RecordAts []uint32               `protobuf:"varint,2,rep,packed,name=record_ats,json=recordAts,proto3" json:"record_ats,omitempty"`
 	Records   [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	Versions  []uint64               `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Versions  []api.LSN              `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// The bucket may have rows beyond these.
 	More          bool    `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	LagMs         *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
@@ -990,7 +990,7 @@ func (x *BucketReply) GetRecords() [][]byte {
 	return nil
 }
 
-func (x *BucketReply) GetVersions() []uint64 {
+func (x *BucketReply) GetVersions() []api.LSN {
 	if x != nil {
 		return x.Versions
 	}
@@ -1139,56 +1139,57 @@ var File_internal_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\"9\n" +
-	"\aAttempt\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa4\x02\n" +
-	"\bMutation\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
+	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\"C\n" +
+	"\aAttempt\x12\x1c\n" +
+	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xba\x02\n" +
+	"\bMutation\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12,\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x17\n" +
 	"\asort_at\x18\x04 \x01(\rR\x06sortAt\x12\x1b\n" +
 	"\trecord_at\x18\x05 \x01(\rR\brecordAt\x12\x16\n" +
-	"\x06fields\x18\x06 \x01(\fR\x06fields\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\x122\n" +
+	"\x06fields\x18\x06 \x01(\fR\x06fields\x12!\n" +
+	"\aversion\x18\a \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x122\n" +
 	"\aattempt\x18\b \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"&\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\v\n" +
-	"\aRELEASE\x10\x02\"O\n" +
-	"\bFullDisk\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12/\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xe1\x02\n" +
-	"\x05Fetch\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12\x1e\n" +
+	"\aRELEASE\x10\x02\"[\n" +
+	"\bFullDisk\x12\x1e\n" +
+	"\x04node\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12/\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\x93\x03\n" +
+	"\x05Fetch\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12'\n" +
 	"\n" +
-	"checkpoint\x18\x02 \x01(\x04R\n" +
-	"checkpoint\x12\x1a\n" +
-	"\breceived\x18\x03 \x01(\x04R\breceived\x12\x17\n" +
-	"\ain_step\x18\x04 \x01(\bR\x06inStep\x12\x16\n" +
-	"\x06needed\x18\x05 \x01(\x04R\x06needed\x12\x1f\n" +
+	"checkpoint\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\n" +
+	"checkpoint\x12#\n" +
+	"\breceived\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\breceived\x12\x17\n" +
+	"\ain_step\x18\x04 \x01(\bR\x06inStep\x12\x1f\n" +
+	"\x06needed\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x06needed\x12\x1f\n" +
 	"\vwants_lease\x18\x06 \x01(\bR\n" +
 	"wantsLease\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x126\n" +
 	"\tfull_disk\x18\x0f \x01(\v2\x19.ledgerline.wire.FullDiskR\bfullDisk\x12/\n" +
 	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
-	"\aroutine\x18\t \x01(\bR\aroutine\x12\x12\n" +
+	"\aroutine\x18\t \x01(\bR\aroutine\x12\x1c\n" +
 	"\x04term\x18\n" +
-	" \x01(\x04R\x04term\"\x83\x02\n" +
-	"\x04Feed\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\x127\n" +
+	" \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\x95\x02\n" +
+	"\x04Feed\x12\x1d\n" +
+	"\x05after\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05after\x12!\n" +
+	"\athrough\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\athrough\x127\n" +
 	"\tmutations\x18\x03 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\x124\n" +
 	"\bresolved\x18\x04 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\bR\x05lease\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\bR\atrimmed\"5\n" +
-	"\x05Flush\x12\x18\n" +
-	"\asources\x18\x01 \x03(\rR\asources\x12\x12\n" +
-	"\x04lsns\x18\x02 \x03(\x04R\x04lsns\"3\n" +
+	"\atrimmed\x18\b \x01(\bR\atrimmed\"K\n" +
+	"\x05Flush\x12%\n" +
+	"\asources\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\asources\x12\x1b\n" +
+	"\x04lsns\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x04lsns\"3\n" +
 	"\n" +
 	"FlushReply\x12\x1a\n" +
 	"\x06lag_ms\x18\x01 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
@@ -1196,29 +1197,29 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
-	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"b\n" +
+	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"k\n" +
 	"\x05Chunk\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\aentries\x12\x12\n" +
-	"\x04done\x18\x02 \x01(\bR\x04done\x12\x10\n" +
-	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\"%\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done\x12\x19\n" +
+	"\x03lsn\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\"%\n" +
 	"\n" +
 	"ChunkReply\x12\x17\n" +
-	"\await_us\x18\x01 \x01(\rR\x06waitUs\"S\n" +
+	"\await_us\x18\x01 \x01(\rR\x06waitUs\"`\n" +
 	"\x04Read\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\rR\x05build\x12!\n" +
-	"\frecord_bytes\x18\x03 \x01(\rR\vrecordBytes\"v\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12!\n" +
+	"\x05build\x18\x02 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
+	"\frecord_bytes\x18\x03 \x01(\rR\vrecordBytes\"\x88\x01\n" +
 	"\tReadReply\x12\x18\n" +
-	"\arecords\x18\x01 \x03(\fR\arecords\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x10\n" +
-	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\x12!\n" +
-	"\frecord_bytes\x18\x04 \x01(\rR\vrecordBytes\"\xb1\x01\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
+	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x19\n" +
+	"\x03lsn\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x12!\n" +
+	"\frecord_bytes\x18\x04 \x01(\rR\vrecordBytes\"\xba\x01\n" +
 	"\vBucketReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1d\n" +
 	"\n" +
 	"record_ats\x18\x02 \x03(\rR\trecordAts\x12\x18\n" +
-	"\arecords\x18\x03 \x03(\fR\arecords\x12\x1a\n" +
-	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x12\n" +
+	"\arecords\x18\x03 \x03(\fR\arecords\x12#\n" +
+	"\bversions\x18\x04 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x1a\n" +
 	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
 	"\a_lag_ms\"H\n" +

@@ -161,12 +161,12 @@ func (m *Flush) CloneVT() *Flush {
 	}
 	r := new(Flush)
 	if rhs := m.Sources; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]api.ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Sources = tmpContainer
 	}
 	if rhs := m.Lsns; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Lsns = tmpContainer
 	}
@@ -310,7 +310,7 @@ func (m *ReadReply) CloneVT() *ReadReply {
 		r.Records = tmpContainer
 	}
 	if rhs := m.Versions; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Versions = tmpContainer
 	}
@@ -355,7 +355,7 @@ func (m *BucketReply) CloneVT() *BucketReply {
 		r.Records = tmpContainer
 	}
 	if rhs := m.Versions; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Versions = tmpContainer
 	}
@@ -2435,7 +2435,7 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2524,7 +2524,7 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2662,7 +2662,7 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2768,7 +2768,7 @@ func (m *FullDisk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
+				m.Node |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2857,7 +2857,7 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2876,7 +2876,7 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Checkpoint |= uint64(b&0x7F) << shift
+				m.Checkpoint |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2895,7 +2895,7 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Received |= uint64(b&0x7F) << shift
+				m.Received |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2934,7 +2934,7 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Needed |= uint64(b&0x7F) << shift
+				m.Needed |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3054,7 +3054,7 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3160,7 +3160,7 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.After |= uint64(b&0x7F) << shift
+				m.After |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3179,7 +3179,7 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Through |= uint64(b&0x7F) << shift
+				m.Through |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3387,7 +3387,7 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v api.ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3397,7 +3397,7 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= api.ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3438,10 +3438,10 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Sources) == 0 {
-					m.Sources = make([]uint32, 0, elementCount)
+					m.Sources = make([]api.ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v api.ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3451,7 +3451,7 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= api.ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3463,7 +3463,7 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3473,7 +3473,7 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3514,10 +3514,10 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Lsns) == 0 {
-					m.Lsns = make([]uint64, 0, elementCount)
+					m.Lsns = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3527,7 +3527,7 @@ func (m *Flush) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3864,7 +3864,7 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lsn |= uint64(b&0x7F) << shift
+				m.Lsn |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4035,7 +4035,7 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4143,7 +4143,7 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4153,7 +4153,7 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4194,10 +4194,10 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Versions) == 0 {
-					m.Versions = make([]uint64, 0, elementCount)
+					m.Versions = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4207,7 +4207,7 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4231,7 +4231,7 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lsn |= uint64(b&0x7F) << shift
+				m.Lsn |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4446,7 +4446,7 @@ func (m *BucketReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4456,7 +4456,7 @@ func (m *BucketReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4497,10 +4497,10 @@ func (m *BucketReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Versions) == 0 {
-					m.Versions = make([]uint64, 0, elementCount)
+					m.Versions = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4510,7 +4510,7 @@ func (m *BucketReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

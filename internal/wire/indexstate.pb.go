@@ -145,13 +145,13 @@ func (x *IndexCommand) GetVacant() bool {
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each for every source.
-	Checkpoints       []uint64 `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	ResolvedTerms     []uint64 `protobuf:"varint,2,rep,packed,name=resolved_terms,json=resolvedTerms,proto3" json:"resolved_terms,omitempty"`
-	ResolvedSequences []uint64 `protobuf:"varint,3,rep,packed,name=resolved_sequences,json=resolvedSequences,proto3" json:"resolved_sequences,omitempty"`
+	Checkpoints       []api.LSN  `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	ResolvedTerms     []api.Term `protobuf:"varint,2,rep,packed,name=resolved_terms,json=resolvedTerms,proto3" json:"resolved_terms,omitempty"`
+	ResolvedSequences []uint64   `protobuf:"varint,3,rep,packed,name=resolved_sequences,json=resolvedSequences,proto3" json:"resolved_sequences,omitempty"`
 	// The LSN of the source's last chunk, plus one; 0 until its scan is done.
-	ScanEnds []uint64 `protobuf:"varint,4,rep,packed,name=scan_ends,json=scanEnds,proto3" json:"scan_ends,omitempty"`
+	ScanEnds []api.LSN `protobuf:"varint,4,rep,packed,name=scan_ends,json=scanEnds,proto3" json:"scan_ends,omitempty"`
 	// No entry or tombstone from the source has a higher version.
-	Newest        []uint64        `protobuf:"varint,11,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Newest        []api.LSN       `protobuf:"varint,11,rep,packed,name=newest,proto3" json:"newest,omitempty"`
 	Intents       []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	Spreads       []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	Validated     bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
@@ -192,14 +192,14 @@ func (*IndexState) Descriptor() ([]byte, []int) {
 	return file_internal_wire_indexstate_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *IndexState) GetCheckpoints() []uint64 {
+func (x *IndexState) GetCheckpoints() []api.LSN {
 	if x != nil {
 		return x.Checkpoints
 	}
 	return nil
 }
 
-func (x *IndexState) GetResolvedTerms() []uint64 {
+func (x *IndexState) GetResolvedTerms() []api.Term {
 	if x != nil {
 		return x.ResolvedTerms
 	}
@@ -213,14 +213,14 @@ func (x *IndexState) GetResolvedSequences() []uint64 {
 	return nil
 }
 
-func (x *IndexState) GetScanEnds() []uint64 {
+func (x *IndexState) GetScanEnds() []api.LSN {
 	if x != nil {
 		return x.ScanEnds
 	}
 	return nil
 }
 
-func (x *IndexState) GetNewest() []uint64 {
+func (x *IndexState) GetNewest() []api.LSN {
 	if x != nil {
 		return x.Newest
 	}
@@ -273,7 +273,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x19internal/wire/index.proto\"\xf1\x02\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xf1\x02\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x04feed\x18\x02 \x01(\v2\x15.ledgerline.wire.FeedR\x04feed\x12/\n" +
@@ -284,14 +284,14 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
-	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\x89\x03\n" +
+	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\xae\x03\n" +
 	"\n" +
-	"IndexState\x12 \n" +
-	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\x12%\n" +
-	"\x0eresolved_terms\x18\x02 \x03(\x04R\rresolvedTerms\x12-\n" +
-	"\x12resolved_sequences\x18\x03 \x03(\x04R\x11resolvedSequences\x12\x1b\n" +
-	"\tscan_ends\x18\x04 \x03(\x04R\bscanEnds\x12\x16\n" +
-	"\x06newest\x18\v \x03(\x04R\x06newest\x127\n" +
+	"IndexState\x12)\n" +
+	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
+	"\x0eresolved_terms\x18\x02 \x03(\x04B\b\xca\xf3\x18\x04TermR\rresolvedTerms\x12-\n" +
+	"\x12resolved_sequences\x18\x03 \x03(\x04R\x11resolvedSequences\x12$\n" +
+	"\tscan_ends\x18\x04 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bscanEnds\x12\x1f\n" +
+	"\x06newest\x18\v \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06newest\x127\n" +
 	"\aintents\x18\x05 \x03(\v2\x1d.ledgerline.wire.IndexCommandR\aintents\x12/\n" +
 	"\aspreads\x18\x06 \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x1c\n" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +

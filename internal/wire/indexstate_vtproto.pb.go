@@ -68,12 +68,12 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Retired = m.Retired
 	r.Changes = m.Changes
 	if rhs := m.Checkpoints; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Checkpoints = tmpContainer
 	}
 	if rhs := m.ResolvedTerms; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.Term, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ResolvedTerms = tmpContainer
 	}
@@ -83,12 +83,12 @@ func (m *IndexState) CloneVT() *IndexState {
 		r.ResolvedSequences = tmpContainer
 	}
 	if rhs := m.ScanEnds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ScanEnds = tmpContainer
 	}
 	if rhs := m.Newest; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Newest = tmpContainer
 	}
@@ -1151,7 +1151,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1161,7 +1161,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1202,10 +1202,10 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Checkpoints) == 0 {
-					m.Checkpoints = make([]uint64, 0, elementCount)
+					m.Checkpoints = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1215,7 +1215,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1227,7 +1227,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint64
+				var v api.Term
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1237,7 +1237,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.Term(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1278,10 +1278,10 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ResolvedTerms) == 0 {
-					m.ResolvedTerms = make([]uint64, 0, elementCount)
+					m.ResolvedTerms = make([]api.Term, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.Term
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1291,7 +1291,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.Term(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1379,7 +1379,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1389,7 +1389,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1430,10 +1430,10 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ScanEnds) == 0 {
-					m.ScanEnds = make([]uint64, 0, elementCount)
+					m.ScanEnds = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1443,7 +1443,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1610,7 +1610,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 11:
 			if wireType == 0 {
-				var v uint64
+				var v api.LSN
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1620,7 +1620,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.LSN(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1661,10 +1661,10 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Newest) == 0 {
-					m.Newest = make([]uint64, 0, elementCount)
+					m.Newest = make([]api.LSN, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.LSN
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1674,7 +1674,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.LSN(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

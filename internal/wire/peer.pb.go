@@ -115,7 +115,7 @@ type DiscoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Identity              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The nodes that the caller cannot reach.
-	Wanted        []uint32 `protobuf:"varint,2,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted        []api.NodeID `protobuf:"varint,2,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,7 +157,7 @@ func (x *DiscoverRequest) GetFrom() *Identity {
 	return nil
 }
 
-func (x *DiscoverRequest) GetWanted() []uint32 {
+func (x *DiscoverRequest) GetWanted() []api.NodeID {
 	if x != nil {
 		return x.Wanted
 	}
@@ -222,9 +222,9 @@ type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Identity              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The name, id and store that the caller expects to find.
-	Name  string `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
-	Node  uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	Store uint64 `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
+	Name  string     `protobuf:"bytes,15,opt,name=name,proto3" json:"name,omitempty"`
+	Node  api.NodeID `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Store uint64     `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The data format that the caller knows its cluster to be at. Those that it can read are in `from`.
 	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -275,7 +275,7 @@ func (x *Hello) GetName() string {
 	return ""
 }
 
-func (x *Hello) GetNode() uint32 {
+func (x *Hello) GetNode() api.NodeID {
 	if x != nil {
 		return x.Node
 	}
@@ -439,24 +439,26 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xc4\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xc4\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bfounders\x18\x04 \x03(\tR\bfounders\x12 \n" +
 	"\vinitialized\x18\x0f \x01(\bR\vinitialized\x12%\n" +
-	"\x0eformer_cluster\x18\x10 \x01(\x06R\rformerCluster\"X\n" +
+	"\x0eformer_cluster\x18\x10 \x01(\x06R\rformerCluster\"d\n" +
 	"\x0fDiscoverRequest\x12-\n" +
-	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x16\n" +
-	"\x06wanted\x18\x02 \x03(\rR\x06wanted\"q\n" +
+	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\"\n" +
+	"\x06wanted\x18\x02 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06wanted\"q\n" +
 	"\rDiscoverReply\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12)\n" +
-	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\x8c\x01\n" +
+	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\x98\x01\n" +
 	"\x05Hello\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x12\n" +
-	"\x04name\x18\x0f \x01(\tR\x04name\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
+	"\x04name\x18\x0f \x01(\tR\x04name\x12\x1e\n" +
+	"\x04node\x18\x02 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\"t\n" +
 	"\aWelcome\x125\n" +

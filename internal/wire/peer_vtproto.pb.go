@@ -61,7 +61,7 @@ func (m *DiscoverRequest) CloneVT() *DiscoverRequest {
 	r := new(DiscoverRequest)
 	r.From = m.From.CloneVT()
 	if rhs := m.Wanted; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Wanted = tmpContainer
 	}
@@ -1285,7 +1285,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v api.NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1295,7 +1295,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= api.NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1336,10 +1336,10 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Wanted) == 0 {
-					m.Wanted = make([]uint32, 0, elementCount)
+					m.Wanted = make([]api.NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v api.NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1349,7 +1349,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= api.NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1589,7 +1589,7 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Node |= uint32(b&0x7F) << shift
+				m.Node |= api.NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -26,10 +26,10 @@ const (
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Type          uint32                 `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	To            api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From          api.ReplicaID          `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Term          api.Term               `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm       api.Term               `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
 	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	Commit        uint64                 `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	Reject        bool                   `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
@@ -77,28 +77,28 @@ func (x *RaftMessage) GetType() uint32 {
 	return 0
 }
 
-func (x *RaftMessage) GetTo() uint64 {
+func (x *RaftMessage) GetTo() api.ReplicaID {
 	if x != nil {
 		return x.To
 	}
 	return 0
 }
 
-func (x *RaftMessage) GetFrom() uint64 {
+func (x *RaftMessage) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *RaftMessage) GetTerm() uint64 {
+func (x *RaftMessage) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *RaftMessage) GetLogTerm() uint64 {
+func (x *RaftMessage) GetLogTerm() api.Term {
 	if x != nil {
 		return x.LogTerm
 	}
@@ -150,7 +150,7 @@ func (x *RaftMessage) GetEntries() []*RaftEntry {
 // RaftEntry takes its index from its place in the message.
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Term          api.Term               `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Type          uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -187,7 +187,7 @@ func (*RaftEntry) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RaftEntry) GetTerm() uint64 {
+func (x *RaftEntry) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -211,13 +211,13 @@ func (x *RaftEntry) GetData() []byte {
 // ReadIndex asks a follower for its term, in one round. With `ack` it is the answer.
 type ReadIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	From  api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term  api.Term               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Round uint64                 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	Ack   bool                   `protobuf:"varint,5,opt,name=ack,proto3" json:"ack,omitempty"`
 	// In an answer: the term that the follower is in.
-	Current uint64 `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
+	Current api.Term `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	// In an answer: the hash of its crash vector. The answer counts only if the leader's is the same.
 	VectorHash    uint64 `protobuf:"fixed64,7,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -254,21 +254,21 @@ func (*ReadIndex) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ReadIndex) GetFrom() uint64 {
+func (x *ReadIndex) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *ReadIndex) GetTo() uint64 {
+func (x *ReadIndex) GetTo() api.ReplicaID {
 	if x != nil {
 		return x.To
 	}
 	return 0
 }
 
-func (x *ReadIndex) GetTerm() uint64 {
+func (x *ReadIndex) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -289,7 +289,7 @@ func (x *ReadIndex) GetAck() bool {
 	return false
 }
 
-func (x *ReadIndex) GetCurrent() uint64 {
+func (x *ReadIndex) GetCurrent() api.Term {
 	if x != nil {
 		return x.Current
 	}
@@ -306,10 +306,10 @@ func (x *ReadIndex) GetVectorHash() uint64 {
 // Leadership is a leader's word that it leads, for the caller to check with its followers.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Term  api.Term               `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The other voters.
-	Followers     []uint64 `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
-	VectorHash    uint64   `protobuf:"fixed64,3,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
+	Followers     []api.ReplicaID `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	VectorHash    uint64          `protobuf:"fixed64,3,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,14 +344,14 @@ func (*Leadership) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Leadership) GetTerm() uint64 {
+func (x *Leadership) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Leadership) GetFollowers() []uint64 {
+func (x *Leadership) GetFollowers() []api.ReplicaID {
 	if x != nil {
 		return x.Followers
 	}
@@ -502,7 +502,7 @@ func (x *GroupChange) GetPlacementVersion() uint64 {
 type Applied struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term  api.Term               `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Group *Group                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// What the state machine keeps in memory.
 	State []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
@@ -550,7 +550,7 @@ func (x *Applied) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Applied) GetTerm() uint64 {
+func (x *Applied) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -588,7 +588,7 @@ func (x *Applied) GetCheckCursor() []byte {
 // ReplicaMeta is stored in a replica's Raft log.
 type ReplicaMeta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard api.ShardID            `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Kind  api.Shard_Kind         `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.v1.Shard_Kind" json:"kind,omitempty"`
 	// The key space that holds its state.
 	Space uint64 `protobuf:"varint,3,opt,name=space,proto3" json:"space,omitempty"`
@@ -642,7 +642,7 @@ func (*ReplicaMeta) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ReplicaMeta) GetShard() uint32 {
+func (x *ReplicaMeta) GetShard() api.ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -721,7 +721,7 @@ func (x *ReplicaMeta) GetFormerCommit() *LogEnd {
 
 type LogEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Term          api.Term               `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -757,7 +757,7 @@ func (*LogEnd) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *LogEnd) GetTerm() uint64 {
+func (x *LogEnd) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -899,7 +899,7 @@ func (x *NodeMeta) GetIncarnation() uint64 {
 // Incarnation is the life of a replica from one recovery to the next. They are ordered by number, then by nonce.
 type Incarnation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Replica uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica api.ReplicaID          `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Random. For a replica that was given up, the version of its shard in the catalog at the time.
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -939,7 +939,7 @@ func (*Incarnation) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Incarnation) GetReplica() uint64 {
+func (x *Incarnation) GetReplica() api.ReplicaID {
 	if x != nil {
 		return x.Replica
 	}
@@ -970,8 +970,8 @@ func (x *Incarnation) GetAddress() string {
 // CrashVector goes to a replica whose message showed that it has another.
 type CrashVector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From          api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	Vector        []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1007,14 +1007,14 @@ func (*CrashVector) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *CrashVector) GetFrom() uint64 {
+func (x *CrashVector) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *CrashVector) GetTo() uint64 {
+func (x *CrashVector) GetTo() api.ReplicaID {
 	if x != nil {
 		return x.To
 	}
@@ -1031,8 +1031,8 @@ func (x *CrashVector) GetVector() []*Incarnation {
 // RejoinQuery asks a replica to record the asker's new incarnation, and to say where it stands.
 type RejoinQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	From   uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To     uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From   api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To     api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	Vector []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
 	// That of the newest group that the asker knows. A node whose catalog is
 	// older cannot have removed the replica, though its disk may have forgotten it.
@@ -1071,14 +1071,14 @@ func (*RejoinQuery) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *RejoinQuery) GetFrom() uint64 {
+func (x *RejoinQuery) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *RejoinQuery) GetTo() uint64 {
+func (x *RejoinQuery) GetTo() api.ReplicaID {
 	if x != nil {
 		return x.To
 	}
@@ -1102,17 +1102,17 @@ func (x *RejoinQuery) GetPlacementVersion() uint64 {
 // RejoinAnswer is sent once all that it says is durable.
 type RejoinAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	From      uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To        uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From      api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To        api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	Vector    []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
-	Term      uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Term      api.Term               `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  api.Term               `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Group     *Group                 `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
 	// Those whom entries not yet applied make voters. Others may know them as such.
 	Promoted []*GroupChange `protobuf:"bytes,8,rep,name=promoted,proto3" json:"promoted,omitempty"`
 	// Those whom such entries remove.
-	Removed []uint64 `protobuf:"varint,9,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Removed []api.ReplicaID `protobuf:"varint,9,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The replica knows that it has lost something.
 	Damaged bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Its node answers in its place, having yet to hear of it.
@@ -1155,14 +1155,14 @@ func (*RejoinAnswer) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *RejoinAnswer) GetFrom() uint64 {
+func (x *RejoinAnswer) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *RejoinAnswer) GetTo() uint64 {
+func (x *RejoinAnswer) GetTo() api.ReplicaID {
 	if x != nil {
 		return x.To
 	}
@@ -1176,14 +1176,14 @@ func (x *RejoinAnswer) GetVector() []*Incarnation {
 	return nil
 }
 
-func (x *RejoinAnswer) GetTerm() uint64 {
+func (x *RejoinAnswer) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *RejoinAnswer) GetLastTerm() uint64 {
+func (x *RejoinAnswer) GetLastTerm() api.Term {
 	if x != nil {
 		return x.LastTerm
 	}
@@ -1211,7 +1211,7 @@ func (x *RejoinAnswer) GetPromoted() []*GroupChange {
 	return nil
 }
 
-func (x *RejoinAnswer) GetRemoved() []uint64 {
+func (x *RejoinAnswer) GetRemoved() []api.ReplicaID {
 	if x != nil {
 		return x.Removed
 	}
@@ -1248,9 +1248,9 @@ func (x *RejoinAnswer) GetFormerCommit() *LogEnd {
 
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	From          api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term          api.Term               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Transfer      uint64                 `protobuf:"fixed64,4,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Keys          [][]byte               `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1290,21 +1290,21 @@ func (*SnapshotChunk) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *SnapshotChunk) GetFrom() uint64 {
+func (x *SnapshotChunk) GetFrom() api.ReplicaID {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *SnapshotChunk) GetTo() uint64 {
+func (x *SnapshotChunk) GetTo() api.ReplicaID {
 	if x != nil {
 		return x.To
 	}
 	return 0
 }
 
-func (x *SnapshotChunk) GetTerm() uint64 {
+func (x *SnapshotChunk) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
@@ -1508,13 +1508,13 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\"\xab\x02\n" +
+	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xdd\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
-	"\x04type\x18\x01 \x01(\rR\x04type\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
-	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x14\n" +
+	"\x04type\x18\x01 \x01(\rR\x04type\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12!\n" +
+	"\x04from\x18\x03 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1c\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12#\n" +
+	"\blog_term\x18\x05 \x01(\x04B\b\xca\xf3\x18\x04TermR\alogTerm\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06commit\x18\a \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06reject\x18\b \x01(\bR\x06reject\x12\x1f\n" +
@@ -1522,24 +1522,24 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x124\n" +
-	"\aentries\x18\v \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"G\n" +
-	"\tRaftEntry\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\aentries\x18\v \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"Q\n" +
+	"\tRaftEntry\x12\x1c\n" +
+	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa6\x01\n" +
-	"\tReadIndex\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd8\x01\n" +
+	"\tReadIndex\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
+	"\x04term\x18\x03 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x10\n" +
-	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\x18\n" +
-	"\acurrent\x18\x06 \x01(\x04R\acurrent\x12\x1f\n" +
+	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\"\n" +
+	"\acurrent\x18\x06 \x01(\x04B\b\xca\xf3\x18\x04TermR\acurrent\x12\x1f\n" +
 	"\vvector_hash\x18\a \x01(\x06R\n" +
-	"vectorHash\"_\n" +
+	"vectorHash\"x\n" +
 	"\n" +
-	"Leadership\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1f\n" +
+	"Leadership\x12\x1c\n" +
+	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
+	"\tfollowers\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
 	"vectorHash\"\xdd\x01\n" +
 	"\x05Group\x12-\n" +
@@ -1550,16 +1550,16 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\"i\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
-	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"\xd8\x01\n" +
+	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"\xe2\x01\n" +
 	"\aApplied\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
+	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xc5\x03\n" +
-	"\vReplicaMeta\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xd2\x03\n" +
+	"\vReplicaMeta\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
 	"\x05space\x18\x03 \x01(\x04R\x05space\x12!\n" +
 	"\fborn_version\x18\x05 \x01(\x04R\vbornVersion\x122\n" +
@@ -1570,9 +1570,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
 	"\n" +
 	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12<\n" +
-	"\rformer_commit\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"2\n" +
-	"\x06LogEnd\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\rformer_commit\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"<\n" +
+	"\x06LogEnd\x12\x1c\n" +
+	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
@@ -1581,42 +1581,42 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\">\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"o\n" +
-	"\vIncarnation\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x16\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"~\n" +
+	"\vIncarnation\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"g\n" +
-	"\vCrashVector\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\x94\x01\n" +
-	"\vRejoinQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x85\x01\n" +
+	"\vCrashVector\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xb2\x01\n" +
+	"\vRejoinQuery\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xe2\x03\n" +
-	"\fRejoinAnswer\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xa3\x04\n" +
+	"\fRejoinAnswer\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1c\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12%\n" +
+	"\tlast_term\x18\x05 \x01(\x04B\b\xca\xf3\x18\x04TermR\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12,\n" +
 	"\x05group\x18\a \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x128\n" +
-	"\bpromoted\x18\b \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\x12\x18\n" +
-	"\aremoved\x18\t \x03(\x04R\aremoved\x12\x18\n" +
+	"\bpromoted\x18\b \x03(\v2\x1c.ledgerline.wire.GroupChangeR\bpromoted\x12'\n" +
+	"\aremoved\x18\t \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12\x18\n" +
 	"\adamaged\x18\n" +
 	" \x01(\bR\adamaged\x12\x16\n" +
 	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
 	"\n" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12<\n" +
-	"\rformer_commit\x183 \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"\xbf\x01\n" +
-	"\rSnapshotChunk\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
+	"\rformer_commit\x183 \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"\xe7\x01\n" +
+	"\rSnapshotChunk\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
+	"\x04term\x18\x03 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
 	"\btransfer\x18\x04 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04keys\x18\x06 \x03(\fR\x04keys\x12\x16\n" +

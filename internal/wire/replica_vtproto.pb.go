@@ -113,7 +113,7 @@ func (m *Leadership) CloneVT() *Leadership {
 	r.Term = m.Term
 	r.VectorHash = m.VectorHash
 	if rhs := m.Followers; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Followers = tmpContainer
 	}
@@ -431,7 +431,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 		r.Promoted = tmpContainer
 	}
 	if rhs := m.Removed; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Removed = tmpContainer
 	}
@@ -3286,7 +3286,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.To |= uint64(b&0x7F) << shift
+				m.To |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3305,7 +3305,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3324,7 +3324,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3343,7 +3343,7 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LogTerm |= uint64(b&0x7F) << shift
+				m.LogTerm |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3555,7 +3555,7 @@ func (m *RaftEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3675,7 +3675,7 @@ func (m *ReadIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3694,7 +3694,7 @@ func (m *ReadIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.To |= uint64(b&0x7F) << shift
+				m.To |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3713,7 +3713,7 @@ func (m *ReadIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3771,7 +3771,7 @@ func (m *ReadIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Current |= uint64(b&0x7F) << shift
+				m.Current |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3851,14 +3851,14 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint64
+				var v api.ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3868,7 +3868,7 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3909,10 +3909,10 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Followers) == 0 {
-					m.Followers = make([]uint64, 0, elementCount)
+					m.Followers = make([]api.ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3922,7 +3922,7 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4357,7 +4357,7 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4569,7 +4569,7 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4887,7 +4887,7 @@ func (m *LogEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5206,7 +5206,7 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Replica |= uint64(b&0x7F) << shift
+				m.Replica |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5341,7 +5341,7 @@ func (m *CrashVector) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5360,7 +5360,7 @@ func (m *CrashVector) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.To |= uint64(b&0x7F) << shift
+				m.To |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5464,7 +5464,7 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5483,7 +5483,7 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.To |= uint64(b&0x7F) << shift
+				m.To |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5606,7 +5606,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5625,7 +5625,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.To |= uint64(b&0x7F) << shift
+				m.To |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5678,7 +5678,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5697,7 +5697,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastTerm |= uint64(b&0x7F) << shift
+				m.LastTerm |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5793,7 +5793,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType == 0 {
-				var v uint64
+				var v api.ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -5803,7 +5803,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -5844,10 +5844,10 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Removed) == 0 {
-					m.Removed = make([]uint64, 0, elementCount)
+					m.Removed = make([]api.ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -5857,7 +5857,7 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -6044,7 +6044,7 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.From |= uint64(b&0x7F) << shift
+				m.From |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6063,7 +6063,7 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.To |= uint64(b&0x7F) << shift
+				m.To |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6082,7 +6082,7 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,11 +27,11 @@ const (
 // committed, so it is true even if its sender has since been deposed.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard api.ShardID            `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The term in which the replica leads and serves, or 0.
-	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term api.Term `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The nodes that the replica waits for, to rejoin.
-	WaitingFor []uint32 `protobuf:"varint,3,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor []api.NodeID `protobuf:"varint,3,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The voters that are alive and keeping up, the leader included.
 	HealthyReplicas uint32 `protobuf:"varint,4,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
 	// The shard's log has made its members exactly those that were not leaving
@@ -41,11 +41,11 @@ type Report struct {
 	Index          *IndexReport     `protobuf:"bytes,7,opt,name=index,proto3" json:"index,omitempty"`
 	Consistency    *api.Consistency `protobuf:"bytes,15,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The leaving members that the shard's log has removed, or will never add.
-	Removed []uint64 `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Removed []api.ReplicaID `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The members that the leader knows to be given up, and the catalog does not.
-	GivenUp []uint64 `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp []api.ReplicaID `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
-	WaitingDamaged uint64 `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
+	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -80,21 +80,21 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_internal_wire_report_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Report) GetShard() uint32 {
+func (x *Report) GetShard() api.ShardID {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Report) GetTerm() uint64 {
+func (x *Report) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Report) GetWaitingFor() []uint32 {
+func (x *Report) GetWaitingFor() []api.NodeID {
 	if x != nil {
 		return x.WaitingFor
 	}
@@ -136,21 +136,21 @@ func (x *Report) GetConsistency() *api.Consistency {
 	return nil
 }
 
-func (x *Report) GetRemoved() []uint64 {
+func (x *Report) GetRemoved() []api.ReplicaID {
 	if x != nil {
 		return x.Removed
 	}
 	return nil
 }
 
-func (x *Report) GetGivenUp() []uint64 {
+func (x *Report) GetGivenUp() []api.ReplicaID {
 	if x != nil {
 		return x.GivenUp
 	}
 	return nil
 }
 
-func (x *Report) GetWaitingDamaged() uint64 {
+func (x *Report) GetWaitingDamaged() api.ReplicaID {
 	if x != nil {
 		return x.WaitingDamaged
 	}
@@ -256,7 +256,7 @@ func (x *BaseReport) GetUsedIds() *UsedIds {
 
 type ScanReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	Done  bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
 	// Why the build must fail. Only the first few.
@@ -295,7 +295,7 @@ func (*ScanReport) Descriptor() ([]byte, []int) {
 	return file_internal_wire_report_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ScanReport) GetBuild() uint32 {
+func (x *ScanReport) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -433,20 +433,21 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x1binternal/wire/usedids.proto\"\xa8\x03\n" +
-	"\x06Report\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
-	"\vwaiting_for\x18\x03 \x03(\rR\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/usedids.proto\"\xf8\x03\n" +
+	"\x06Report\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
+	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
+	"\vwaiting_for\x18\x03 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\n" +
 	"waitingFor\x12)\n" +
 	"\x10healthy_replicas\x18\x04 \x01(\rR\x0fhealthyReplicas\x12'\n" +
 	"\x0fsettled_version\x18\x05 \x01(\x04R\x0esettledVersion\x12/\n" +
 	"\x04base\x18\x06 \x01(\v2\x1b.ledgerline.wire.BaseReportR\x04base\x122\n" +
 	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12<\n" +
-	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12\x18\n" +
-	"\aremoved\x18\b \x03(\x04R\aremoved\x12\x19\n" +
-	"\bgiven_up\x18\x14 \x03(\x04R\agivenUp\x12'\n" +
-	"\x0fwaiting_damaged\x18\x15 \x01(\x04R\x0ewaitingDamaged\"\x9b\x02\n" +
+	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12'\n" +
+	"\aremoved\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12(\n" +
+	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\"\x9b\x02\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -458,10 +459,10 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"tombstones\x18\n" +
 	" \x01(\x04R\n" +
 	"tombstones\x123\n" +
-	"\bused_ids\x18\v \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\x88\x01\n" +
+	"\bused_ids\x18\v \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\x95\x01\n" +
 	"\n" +
-	"ScanReport\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +
+	"ScanReport\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12<\n" +
 	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\x9b\x02\n" +

@@ -33,7 +33,7 @@ func (m *Report) CloneVT() *Report {
 	r.Index = m.Index.CloneVT()
 	r.WaitingDamaged = m.WaitingDamaged
 	if rhs := m.WaitingFor; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.WaitingFor = tmpContainer
 	}
@@ -45,12 +45,12 @@ func (m *Report) CloneVT() *Report {
 		}
 	}
 	if rhs := m.Removed; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Removed = tmpContainer
 	}
 	if rhs := m.GivenUp; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.GivenUp = tmpContainer
 	}
@@ -1087,7 +1087,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1106,14 +1106,14 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
+				m.Term |= api.Term(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType == 0 {
-				var v uint32
+				var v api.NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1123,7 +1123,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= api.NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1164,10 +1164,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.WaitingFor) == 0 {
-					m.WaitingFor = make([]uint32, 0, elementCount)
+					m.WaitingFor = make([]api.NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v api.NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1177,7 +1177,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= api.NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1299,7 +1299,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType == 0 {
-				var v uint64
+				var v api.ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1309,7 +1309,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1350,10 +1350,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Removed) == 0 {
-					m.Removed = make([]uint64, 0, elementCount)
+					m.Removed = make([]api.ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1363,7 +1363,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1419,7 +1419,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType == 0 {
-				var v uint64
+				var v api.ReplicaID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1429,7 +1429,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint64(b&0x7F) << shift
+					v |= api.ReplicaID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1470,10 +1470,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.GivenUp) == 0 {
-					m.GivenUp = make([]uint64, 0, elementCount)
+					m.GivenUp = make([]api.ReplicaID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v api.ReplicaID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1483,7 +1483,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint64(b&0x7F) << shift
+						v |= api.ReplicaID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1507,7 +1507,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WaitingDamaged |= uint64(b&0x7F) << shift
+				m.WaitingDamaged |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1793,7 +1793,7 @@ func (m *ScanReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

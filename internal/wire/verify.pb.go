@@ -7,6 +7,7 @@
 package wire
 
 import (
+	api "github.com/ledgerline/ledgerline/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -25,13 +26,13 @@ const (
 type Digest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index shard.
-	Shard    uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Key      []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	RecordAt uint32 `protobuf:"varint,3,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
+	Shard    api.ShardID `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Key      []byte      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	RecordAt uint32      `protobuf:"varint,3,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
 	// A hash of its fields.
 	Fields uint64 `protobuf:"fixed64,4,opt,name=fields,proto3" json:"fields,omitempty"`
 	// At an index shard: the change that wrote it.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Version       api.LSN `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,7 +67,7 @@ func (*Digest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_verify_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Digest) GetShard() uint32 {
+func (x *Digest) GetShard() api.ShardID {
 	if x != nil {
 		return x.Shard
 	}
@@ -94,7 +95,7 @@ func (x *Digest) GetFields() uint64 {
 	return 0
 }
 
-func (x *Digest) GetVersion() uint64 {
+func (x *Digest) GetVersion() api.LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -104,7 +105,7 @@ func (x *Digest) GetVersion() uint64 {
 // Expect asks a base shard which entries its records should have.
 type Expect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Build uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The records' keys. If there are none: some records from `from` on.
 	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	From          []byte   `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
@@ -142,7 +143,7 @@ func (*Expect) Descriptor() ([]byte, []int) {
 	return file_internal_wire_verify_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Expect) GetBuild() uint32 {
+func (x *Expect) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -166,7 +167,7 @@ func (x *Expect) GetFrom() []byte {
 type ExpectReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All records are as of this LSN.
-	Lsn     uint64      `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Lsn     api.LSN     `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
 	Records []*Expected `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// Where to go on from, unless that was all.
 	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
@@ -204,7 +205,7 @@ func (*ExpectReply) Descriptor() ([]byte, []int) {
 	return file_internal_wire_verify_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ExpectReply) GetLsn() uint64 {
+func (x *ExpectReply) GetLsn() api.LSN {
 	if x != nil {
 		return x.Lsn
 	}
@@ -229,7 +230,7 @@ type Expected struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// 0 if the record is absent.
-	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version api.LSN `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent if it should have none.
 	Entry *Digest `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Why it has none, if it should have one.
@@ -275,7 +276,7 @@ func (x *Expected) GetKey() []byte {
 	return nil
 }
 
-func (x *Expected) GetVersion() uint64 {
+func (x *Expected) GetVersion() api.LSN {
 	if x != nil {
 		return x.Version
 	}
@@ -303,8 +304,8 @@ type Inspect struct {
 	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	From []byte   `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// With keys: their records' base shard, and an LSN of it to reach first.
-	Source        uint32 `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
-	Lsn           uint64 `protobuf:"varint,4,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Source        api.ShardID `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
+	Lsn           api.LSN     `protobuf:"varint,4,opt,name=lsn,proto3" json:"lsn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,14 +354,14 @@ func (x *Inspect) GetFrom() []byte {
 	return nil
 }
 
-func (x *Inspect) GetSource() uint32 {
+func (x *Inspect) GetSource() api.ShardID {
 	if x != nil {
 		return x.Source
 	}
 	return 0
 }
 
-func (x *Inspect) GetLsn() uint64 {
+func (x *Inspect) GetLsn() api.LSN {
 	if x != nil {
 		return x.Lsn
 	}
@@ -425,7 +426,7 @@ func (x *InspectReply) GetNext() []byte {
 // entry if its record should have it, and otherwise deletes it.
 type Repair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         uint32                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Build         api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Entry         *Digest                `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -461,7 +462,7 @@ func (*Repair) Descriptor() ([]byte, []int) {
 	return file_internal_wire_verify_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Repair) GetBuild() uint32 {
+func (x *Repair) GetBuild() api.BuildID {
 	if x != nil {
 		return x.Build
 	}
@@ -479,36 +480,36 @@ var File_internal_wire_verify_proto protoreflect.FileDescriptor
 
 const file_internal_wire_verify_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/verify.proto\x12\x0fledgerline.wire\"\x7f\n" +
-	"\x06Digest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
+	"\x1ainternal/wire/verify.proto\x12\x0fledgerline.wire\x1a\rapi/ids.proto\"\x95\x01\n" +
+	"\x06Digest\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x03 \x01(\rR\brecordAt\x12\x16\n" +
-	"\x06fields\x18\x04 \x01(\x06R\x06fields\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"F\n" +
-	"\x06Expect\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12\x12\n" +
+	"\x06fields\x18\x04 \x01(\x06R\x06fields\x12!\n" +
+	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"S\n" +
+	"\x06Expect\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"h\n" +
-	"\vExpectReply\x12\x10\n" +
-	"\x03lsn\x18\x01 \x01(\x04R\x03lsn\x123\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"q\n" +
+	"\vExpectReply\x12\x19\n" +
+	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.ledgerline.wire.ExpectedR\arecords\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"\x87\x01\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\x90\x01\n" +
 	"\bExpected\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12-\n" +
 	"\x05entry\x18\x03 \x01(\v2\x17.ledgerline.wire.DigestR\x05entry\x12 \n" +
-	"\vunindexable\x18\x04 \x01(\tR\vunindexable\"[\n" +
+	"\vunindexable\x18\x04 \x01(\tR\vunindexable\"q\n" +
 	"\aInspect\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\rR\x06source\x12\x10\n" +
-	"\x03lsn\x18\x04 \x01(\x04R\x03lsn\"U\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12#\n" +
+	"\x06source\x18\x03 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06source\x12\x19\n" +
+	"\x03lsn\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\"U\n" +
 	"\fInspectReply\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.ledgerline.wire.DigestR\aentries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"M\n" +
-	"\x06Repair\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\rR\x05build\x12-\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"Z\n" +
+	"\x06Repair\x12!\n" +
+	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.ledgerline.wire.DigestR\x05entryB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (

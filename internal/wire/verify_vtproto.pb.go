@@ -7,6 +7,7 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	api "github.com/ledgerline/ledgerline/api"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -1025,7 +1026,7 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Shard |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1104,7 +1105,7 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1174,7 +1175,7 @@ func (m *Expect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1306,7 +1307,7 @@ func (m *ExpectReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lsn |= uint64(b&0x7F) << shift
+				m.Lsn |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1472,7 +1473,7 @@ func (m *Expected) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				m.Version |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1676,7 +1677,7 @@ func (m *Inspect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Source |= uint32(b&0x7F) << shift
+				m.Source |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1695,7 +1696,7 @@ func (m *Inspect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lsn |= uint64(b&0x7F) << shift
+				m.Lsn |= api.LSN(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1881,7 +1882,7 @@ func (m *Repair) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Build |= uint32(b&0x7F) << shift
+				m.Build |= api.BuildID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -121,7 +121,7 @@ func TestIndexesAgreeWithALastCopyThatWasBehind(t *testing.T) {
 	l.verify()
 }
 
-func (l *lab) numberOf(status *api.StatusReply, id uint32) int {
+func (l *lab) numberOf(status *api.StatusReply, id api.NodeID) int {
 	for _, n := range status.Nodes {
 		for i, process := range l.Nodes() {
 			if n.Node.Id == id && n.Node.Name == process.Name {

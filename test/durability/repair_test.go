@@ -71,7 +71,7 @@ func TestDataIsServedWhileTheCatalogHasNoMajority(t *testing.T) {
 	catalog, err := l.client.Catalog(t.Context())
 	must(t, err)
 	table, victims, survivor := sparedTable(t, catalog)
-	index := func(id uint32) int {
+	index := func(id api.NodeID) int {
 		name := status.Nodes[slices.IndexFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Node.Id == id })].Node.Name
 		return int(name[1] - '1')
 	}
@@ -104,8 +104,8 @@ func TestDataIsServedWhileTheCatalogHasNoMajority(t *testing.T) {
 
 // sparedTable picks a majority of the catalog's nodes, and a table of one shard
 // that has one replica on them. The survivor has another.
-func sparedTable(t *testing.T, catalog *api.Delta) (table string, victims []uint32, survivor uint32) {
-	nodes := map[uint32][]uint32{}
+func sparedTable(t *testing.T, catalog *api.Delta) (table string, victims []api.NodeID, survivor api.NodeID) {
+	nodes := map[api.ShardID][]api.NodeID{}
 	for _, s := range catalog.Shards {
 		for _, m := range s.Members {
 			nodes[s.Id] = append(nodes[s.Id], m.Node)
@@ -114,7 +114,7 @@ func sparedTable(t *testing.T, catalog *api.Delta) (table string, victims []uint
 	voters := nodes[api.CatalogShard]
 	for _, table := range catalog.Tables {
 		own := nodes[table.Ranges[0].Shard]
-		victims := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool { return slices.Contains(own[1:], id) })
+		victims := slices.DeleteFunc(slices.Clone(voters), func(id api.NodeID) bool { return slices.Contains(own[1:], id) })
 		if len(table.Ranges) == 1 && slices.Contains(victims, own[0]) && len(victims) > len(voters)/2 {
 			return table.Name, victims, own[1]
 		}

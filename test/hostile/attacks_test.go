@@ -138,12 +138,12 @@ func (c *target) forgedToken() string {
 	return token.Encode(c.catalog.Cluster, table.Id, table.Ranges[0].Shard, 1<<60)
 }
 
-func (c *target) merchantShard() uint32 {
+func (c *target) merchantShard() api.ShardID {
 	indexes := c.catalog.Tables[0].Indexes
 	return indexes[slices.IndexFunc(indexes, func(x *api.Index) bool { return x.Name == "by_merchant" })].Ranges[0].Shard
 }
 
-func (c *target) leaderOf(shard uint32) local.Node {
+func (c *target) leaderOf(shard api.ShardID) local.Node {
 	status, err := c.operator.Status(c.Context(), &api.StatusRequest{})
 	must(c, err)
 	leader := status.Shards[slices.IndexFunc(status.Shards, func(s *api.ShardStatus) bool { return s.Shard.Id == shard })].Leader

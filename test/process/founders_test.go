@@ -79,12 +79,12 @@ func TestBootstrapSurvivesACrashInTheMiddle(t *testing.T) {
 	restart(t, cluster, 2, 1, 0)
 	eventually(t, "the last to join", func() bool { return answers(nodes[2], "/readyz") == http.StatusOK })
 	c := connect(t, cluster)
-	var ids []uint32
+	var ids []api.NodeID
 	for _, n := range awaitHealth(t, c, 3).Nodes {
 		ids = append(ids, n.Node.Id)
 	}
 	now, _ := os.ReadFile(filepath.Join(nodes[0].Dir, "identity.json"))
-	if !slices.Equal(ids, []uint32{1, 2, 4}) || string(now) != string(founded) {
+	if !slices.Equal(ids, []api.NodeID{1, 2, 4}) || string(now) != string(founded) {
 		t.Errorf("got nodes %v, and %s instead of %s", ids, now, founded)
 	}
 	fill(t, c, "records", 5)

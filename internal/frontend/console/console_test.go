@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -23,7 +24,7 @@ func cluster(nodes int) describe.Status {
 	status := describe.Status{Cluster: "00c0ffee00c0ffee", CatalogUp: true, Problems: []string{"Down: node <b>n2</b>. See `ledgerline status`."}}
 	for i := range nodes {
 		status.Nodes = append(status.Nodes, describe.Node{
-			ID: uint32(i + 1), Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint("zone-", i%3), State: "active", Up: i != 1, Replicas: 2, Leaders: 1,
+			ID: api.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Zone: fmt.Sprint("zone-", i%3), State: "active", Up: i != 1, Replicas: 2, Leaders: 1,
 			Traffic: describe.Traffic{Reads: describe.Rate{PerSecond: float64(i * 7919 % 300), P99MS: new(1.5)}},
 		})
 	}
@@ -31,7 +32,7 @@ func cluster(nodes int) describe.Status {
 	addShards := func(count int, kind, table, index string) {
 		for range count {
 			id := len(status.Shards)
-			s := describe.Shard{ID: uint32(id + 1), Kind: kind, Table: table, Index: index}
+			s := describe.Shard{ID: api.ShardID(id + 1), Kind: kind, Table: table, Index: index}
 			for i := range 3 {
 				n := status.Nodes[(3*id+i)%nodes]
 				if s.Nodes = append(s.Nodes, n.ID); n.Up {

@@ -23,18 +23,18 @@ type Status struct {
 
 // Node is a node and its share of the work.
 type Node struct {
-	ID       uint32  `json:"id"`
-	Name     string  `json:"name"`
-	GRPC     string  `json:"grpc"`
-	HTTP     string  `json:"http"`
-	Zone     string  `json:"zone"`
-	State    string  `json:"state"`
-	Up       bool    `json:"up"`
-	Format   uint32  `json:"data_format"`
-	Replicas uint32  `json:"replicas"`
-	Leaders  uint32  `json:"leaders"`
-	Disk     *Disk   `json:"disk,omitzero"`
-	Traffic  Traffic `json:"traffic"`
+	ID       api.NodeID `json:"id"`
+	Name     string     `json:"name"`
+	GRPC     string     `json:"grpc"`
+	HTTP     string     `json:"http"`
+	Zone     string     `json:"zone"`
+	State    string     `json:"state"`
+	Up       bool       `json:"up"`
+	Format   uint32     `json:"data_format"`
+	Replicas uint32     `json:"replicas"`
+	Leaders  uint32     `json:"leaders"`
+	Disk     *Disk      `json:"disk,omitzero"`
+	Traffic  Traffic    `json:"traffic"`
 	// DamageFound counts its finds of damage to its disk since it started.
 	DamageFound     uint64 `json:"damage_found,omitzero"`
 	DamagedReplicas uint32 `json:"damaged_replicas,omitzero"`
@@ -56,14 +56,14 @@ func newDisk(d *api.Disk) *Disk {
 
 // Shard names nodes by their ids.
 type Shard struct {
-	ID              uint32   `json:"id"`
-	Kind            string   `json:"kind"`
-	Table           string   `json:"table,omitzero"`
-	Index           string   `json:"index,omitzero"`
-	Nodes           []uint32 `json:"nodes"`
-	Leader          uint32   `json:"leader,omitzero"`
-	HealthyReplicas uint32   `json:"healthy_replicas"`
-	WaitingFor      []uint32 `json:"waiting_for,omitzero"`
+	ID              api.ShardID  `json:"id"`
+	Kind            string       `json:"kind"`
+	Table           string       `json:"table,omitzero"`
+	Index           string       `json:"index,omitzero"`
+	Nodes           []api.NodeID `json:"nodes"`
+	Leader          api.NodeID   `json:"leader,omitzero"`
+	HealthyReplicas uint32       `json:"healthy_replicas"`
+	WaitingFor      []api.NodeID `json:"waiting_for,omitzero"`
 	// CheckedAt is when its replicas were last found alike. Differences counts the checks that found otherwise.
 	CheckedAt   time.Time `json:"checked_at,omitzero"`
 	Differences uint64    `json:"differences,omitzero"`

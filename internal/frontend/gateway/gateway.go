@@ -22,13 +22,13 @@ import (
 // Host is what a gateway needs of the replica host.
 type Host interface {
 	View() *topology.View
-	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
-	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
+	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 }
 
 // Config is what a gateway is made of.
 type Config struct {
-	Node     uint32
+	Node     api.NodeID
 	Host     Host
 	Dialer   *transport.Dialer
 	Memory   *quota.Pool
@@ -47,7 +47,7 @@ func New(cfg Config) *Gateway {
 // local is the dispatch.Local of this node.
 type local struct{ Config }
 
-func (l local) ID() uint32           { return l.Node }
+func (l local) ID() api.NodeID       { return l.Node }
 func (l local) View() *topology.View { return l.Host.View() }
 
 // Submit charges and counts a request as a client session would.

@@ -12,10 +12,10 @@ import (
 // write is what the bodies of all writes share.
 type write struct {
 	common
-	RequestID string  `json:"request_id"`
-	Retry     bool    `json:"retry"`
-	IfVersion *uint64 `json:"if_version"`
-	IfAbsent  bool    `json:"if_absent"`
+	RequestID string   `json:"request_id"`
+	Retry     bool     `json:"retry"`
+	IfVersion *api.LSN `json:"if_version"`
+	IfAbsent  bool     `json:"if_absent"`
 }
 
 type putBody struct {
@@ -36,7 +36,7 @@ type deleteBody struct {
 }
 
 type writeReply struct {
-	Version uint64     `json:"version"`
+	Version api.LSN    `json:"version"`
 	Token   string     `json:"token"`
 	Record  record.Doc `json:"record,omitzero"`
 }
@@ -80,12 +80,12 @@ type getBody struct {
 // row has a version only if its record is whole.
 type row struct {
 	record  record.Doc
-	version uint64
+	version api.LSN
 }
 
 func (r row) appendJSON(dst []byte) []byte {
 	if dst = r.record.AppendJSON(append(dst, `{"record":`...)); r.version != 0 {
-		dst = strconv.AppendUint(append(dst, `,"version":`...), r.version, 10)
+		dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(r.version), 10)
 	}
 	return append(dst, '}')
 }
@@ -103,7 +103,7 @@ type scanBody struct {
 
 type page struct {
 	records  [][]byte
-	versions []uint64
+	versions []api.LSN
 	cursor   string
 }
 

@@ -35,7 +35,7 @@ func (fakeHost) View() *topology.View {
 			{Build: 4, Name: "new", State: api.Index_BUILDING, Rebuild: true, Ranges: []*api.Range{{Shard: 7}}},
 		},
 	}}}
-	for id := range uint32(7) {
+	for id := range api.ShardID(7) {
 		d.Shards = append(d.Shards, &api.Shard{Id: id + 1, Members: []*api.Member{{}, {}, {}}})
 	}
 	return new(topology.View).Apply(d)
@@ -50,7 +50,7 @@ func (fakeHost) Reports() ([]*wire.Report, int) {
 		{Shard: 4, Term: 1, HealthyReplicas: 3, Index: &wire.IndexReport{LagMs: new(uint32(250)), Spreads: []*api.Spread{{Value: []byte("secret")}}}},
 		{Shard: 5, Term: 1, HealthyReplicas: 3, Index: &wire.IndexReport{LagMs: new(uint32(10))}},
 		{Shard: 6, Term: 1, HealthyReplicas: 3, Index: &wire.IndexReport{}},
-		{Shard: 7, WaitingFor: []uint32{2}},
+		{Shard: 7, WaitingFor: []api.NodeID{2}},
 	}, 7
 }
 

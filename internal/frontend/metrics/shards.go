@@ -13,7 +13,7 @@ import (
 
 // shards sums up the shards that this node leads.
 func (s scrape) shards(view *topology.View, reports []*wire.Report) {
-	led := map[uint32]*wire.Report{}
+	led := map[api.ShardID]*wire.Report{}
 	var waiting, weak float64
 	for _, r := range reports {
 		switch shard := view.Shard(r.Shard); {
@@ -50,7 +50,7 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 	}
 }
 
-func (s scrape) consistency(led map[uint32]*wire.Report) {
+func (s scrape) consistency(led map[api.ShardID]*wire.Report) {
 	var undecided, unchecked float64
 	oldest := math.Inf(1)
 	for _, r := range led {
@@ -68,7 +68,7 @@ func (s scrape) consistency(led map[uint32]*wire.Report) {
 	s.gauge("oldest_check_timestamp_seconds", "When the led shard that was checked longest ago was last found consistent; +Inf if none was.", oldest, nil)
 }
 
-func among(led map[uint32]*wire.Report, ranges []*api.Range) (reports []*wire.Report) {
+func among(led map[api.ShardID]*wire.Report, ranges []*api.Range) (reports []*wire.Report) {
 	for _, r := range ranges {
 		if report := led[r.Shard]; report != nil {
 			reports = append(reports, report)

@@ -28,7 +28,7 @@ const messagesPerPoll = 256
 // Host is what a session needs of the replica host.
 type Host interface {
 	View() *topology.View
-	Submit(shard uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
+	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
 }
 
 // Config describes the session of a caller that has been let in.

@@ -20,7 +20,7 @@ type heldHost struct{ held []func(*wire.Reply) }
 
 func (*heldHost) View() *topology.View { return &topology.View{} }
 
-func (h *heldHost) Submit(_ uint32, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
+func (h *heldHost) Submit(_ api.ShardID, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
 	h.held = append(h.held, respond)
 }
 

@@ -20,7 +20,7 @@ type bystanders struct{ atomic.Pointer[routes] }
 
 type routes struct {
 	// The shards that lost nodes led.
-	lost             map[uint32]bool
+	lost             map[api.ShardID]bool
 	accounts, orders *api.Table
 	emails, listings *api.Index
 	email, merchant  *schema.Index
@@ -41,7 +41,7 @@ func (b *bystanders) learn(ctx context.Context, c *Cluster, names []string) erro
 			return fmt.Errorf("no node is named %q", name)
 		}
 	}
-	r := &routes{lost: map[uint32]bool{}, accounts: view.TableNamed(quillmart.Accounts), orders: view.TableNamed(quillmart.Orders)}
+	r := &routes{lost: map[api.ShardID]bool{}, accounts: view.TableNamed(quillmart.Accounts), orders: view.TableNamed(quillmart.Orders)}
 	r.emails, r.listings = topology.IndexNamed(r.accounts, quillmart.ByEmail), topology.IndexNamed(r.orders, quillmart.OpenByMerchant)
 	r.email, r.merchant = schema.NewIndex(r.accounts, r.emails.Definition), schema.NewIndex(r.orders, r.listings.Definition)
 	for _, s := range status.Shards {

@@ -44,7 +44,7 @@ func (n *nemesis) alterState() (string, func()) {
 }
 
 // checkSpan returns nil if other faults keep the shard from answering.
-func (n *nemesis) checkSpan(shard uint32) *api.CheckReplicasReply {
+func (n *nemesis) checkSpan(shard api.ShardID) *api.CheckReplicasReply {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	reply, _ := n.Admin().CheckReplicas(ctx, &api.CheckReplicasRequest{Shard: shard})
@@ -58,7 +58,7 @@ func (lab *Lab) differed(n local.Node) error {
 	log, err := os.ReadFile(n.Log)
 	for _, match := range differenceLine.FindAllSubmatch(log, -1) {
 		shard, _ := strconv.ParseUint(string(match[1]), 10, 32)
-		if lab.Workload == nil || !lab.ExpectsDifference(uint32(shard)) {
+		if lab.Workload == nil || !lab.ExpectsDifference(api.ShardID(shard)) {
 			return fmt.Errorf("%s: %s", n.Log, match[0])
 		}
 	}

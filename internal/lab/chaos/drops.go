@@ -52,7 +52,7 @@ func (n *nemesis) dropCutOff() (string, func()) {
 
 // MajorityApart finds a shard of a table, or of its index, and a majority of its
 // nodes that the catalog can do without. It returns no nodes if there is no such shard.
-func (lab *Lab) MajorityApart(table string, kind api.Shard_Kind) (shard uint32, side []int) {
+func (lab *Lab) MajorityApart(table string, kind api.Shard_Kind) (shard api.ShardID, side []int) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	whole, _ := lab.Admin().Catalog(ctx) // An old copy will do.

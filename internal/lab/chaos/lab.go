@@ -243,7 +243,7 @@ func (lab *Lab) whole(ctx context.Context) error {
 
 // Leader returns the node that leads a shard, if the cluster is whole and that
 // node is the one that should lead, so that it is not about to hand over.
-func (lab *Lab) Leader(ctx context.Context, shard uint32) (int, error) {
+func (lab *Lab) Leader(ctx context.Context, shard api.ShardID) (int, error) {
 	if err := lab.whole(ctx); err != nil {
 		return 0, err
 	}
@@ -256,7 +256,7 @@ func (lab *Lab) Leader(ctx context.Context, shard uint32) (int, error) {
 }
 
 // Replicas returns the nodes that had a shard at the last status, its leader first.
-func (lab *Lab) Replicas(shard uint32) []int {
+func (lab *Lab) Replicas(shard api.ShardID) []int {
 	return lab.replicas(lab.status.Shards[slices.IndexFunc(lab.status.Shards, func(s *api.ShardStatus) bool { return s.Shard.Id == shard })])
 }
 

@@ -140,7 +140,7 @@ func (n *nemesis) node() int { return n.aim.IntN(n.Size()) }
 func (n *nemesis) some(count int) []int { return n.aim.Perm(n.Size())[:count] }
 
 // shard draws a shard of one of the kinds, and returns it and its nodes, the leader first.
-func (n *nemesis) shard(kinds ...api.Shard_Kind) (uint32, []int) {
+func (n *nemesis) shard(kinds ...api.Shard_Kind) (api.ShardID, []int) {
 	kind := kinds[n.aim.IntN(len(kinds))]
 	for _, i := range n.aim.Perm(len(n.status.Shards)) {
 		if s := n.status.Shards[i]; s.Shard.Kind == kind && len(n.replicas(s)) > 0 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -84,7 +85,7 @@ func (c *checker) addAbsences(t *table, scan *history.Op) {
 // the order of their sending. If any order of those reads is possible, that one is.
 func versionedSteps(l *life) []step[register] {
 	type versioned struct {
-		version uint64
+		version api.LSN
 		step[register]
 	}
 	var all []versioned

@@ -9,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -187,7 +188,7 @@ func (c *checker) joinTries(l *life) {
 // version that no write can have made.
 func (c *checker) reconstruct(l *life) bool {
 	c.joinTries(l)
-	byVersion := map[uint64]*state{0: {from: dawn, sure: dawn, seen: dawn}}
+	byVersion := map[api.LSN]*state{0: {from: dawn, sure: dawn, seen: dawn}}
 	for _, w := range l.acked {
 		byVersion[w.Version] = &state{Row: acknowledged(w), write: w, from: w.Sent, sure: w.Done, seen: w.Sent}
 	}

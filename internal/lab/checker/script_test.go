@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -76,12 +77,12 @@ func (s *script) list(from, to int, rows ...rec) call {
 	return c.lag(0)
 }
 
-func (c call) ok(version uint64) call {
+func (c call) ok(version api.LSN) call {
 	c.Version, c.Token = version, fmt.Sprint(c.Key["id"], c.Fields["id"], "@", version)
 	return c
 }
 
-func (c call) row(r rec, version uint64) call {
+func (c call) row(r rec, version api.LSN) call {
 	c.Rows = append(c.Rows, history.Row{Record: r, Version: version})
 	return c
 }
@@ -89,7 +90,7 @@ func (c call) row(r rec, version uint64) call {
 func (c call) fails(f history.Failure) call { c.Failure = f; return c }
 func (c call) unknown() call                { return c.fails(history.Unknown) }
 func (c call) try(retry bool) call          { c.RequestID, c.Retry = "r", retry; return c }
-func (c call) ifVersion(v uint64) call      { c.IfVersion = &v; return c }
+func (c call) ifVersion(v api.LSN) call     { c.IfVersion = &v; return c }
 func (c call) ifAbsent() call               { c.IfAbsent = true; return c }
 func (c call) lag(ms uint32) call           { c.LagMs = &ms; return c }
 func (c call) after(w call) call            { c.Search.Tokens = append(c.Search.Tokens, w.Token); return c }

@@ -84,7 +84,7 @@ func (c *checker) checkInvalid() {
 
 // before returns the record that an acknowledged write replaced, or nil if an open write may have come between.
 func (l *life) before(w *history.Op) history.Record {
-	at, _ := slices.BinarySearchFunc(l.states, w.Version, func(s *state, version uint64) int { return cmp.Compare(s.Version, version) })
+	at, _ := slices.BinarySearchFunc(l.states, w.Version, func(s *state, version api.LSN) int { return cmp.Compare(s.Version, version) })
 	if at < 1 || len(l.open) > 0 {
 		return nil
 	}

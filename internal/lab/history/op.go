@@ -67,7 +67,7 @@ type Op struct {
 	Remove    []string `json:"remove,omitempty"`
 	RequestID string   `json:"request_id,omitempty"`
 	Retry     bool     `json:"retry,omitempty"`
-	IfVersion *uint64  `json:"if_version,omitempty"`
+	IfVersion *api.LSN `json:"if_version,omitempty"`
 	IfAbsent  bool     `json:"if_absent,omitempty"`
 	Search    *Search  `json:"search,omitempty"`
 	NewTable  *Table   `json:"new_table,omitempty"`
@@ -75,7 +75,7 @@ type Op struct {
 
 	Failure Failure `json:"failure,omitempty"`
 	Message string  `json:"message,omitempty"`
-	Version uint64  `json:"version,omitempty"`
+	Version api.LSN `json:"version,omitempty"`
 	Token   string  `json:"token,omitempty"`
 	// Rows holds every record that came back, from any kind of call.
 	Rows   []Row   `json:"rows,omitempty"`
@@ -112,8 +112,8 @@ type Condition struct {
 
 // Row is a record that came back. Only a whole record has a version.
 type Row struct {
-	Record  Record `json:"record"`
-	Version uint64 `json:"version,omitempty"`
+	Record  Record  `json:"record"`
+	Version api.LSN `json:"version,omitempty"`
 }
 
 // Write records a write. An update must ask for its record. Any error that is
@@ -232,7 +232,7 @@ func newOp(call Call, kind Kind, table string, err error) *Op {
 	return op
 }
 
-func rows(records [][]byte, versions []uint64) []Row {
+func rows(records [][]byte, versions []api.LSN) []Row {
 	out := make([]Row, len(records))
 	for i, doc := range records {
 		out[i].Record = Decode(doc)

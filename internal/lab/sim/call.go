@@ -43,11 +43,11 @@ type try struct {
 }
 
 // call takes a request to its shard's leader, and records nothing.
-func (c *client) call(shard uint32, req *wire.Request, done func(history.Call, *wire.Reply, error)) {
+func (c *client) call(shard api.ShardID, req *wire.Request, done func(history.Call, *wire.Reply, error)) {
 	c.recordedCall(shard, req, nil, done)
 }
 
-func (c *client) recordedCall(shard uint32, req *wire.Request, record recorder, done func(history.Call, *wire.Reply, error)) {
+func (c *client) recordedCall(shard api.ShardID, req *wire.Request, record recorder, done func(history.Call, *wire.Reply, error)) {
 	timeout := oneOf(c.schedule, 30*time.Millisecond, 300*time.Millisecond, time.Second, time.Second)
 	if c.audit || req.GetCatalog() != nil {
 		timeout = 2 * time.Second
@@ -221,7 +221,7 @@ func (k *call) deny() {
 }
 
 // cutFrom reports whether nothing gets through between the client and a node.
-func (c *client) cutFrom(node uint32) bool { return node == c.unreachable && !c.healed }
+func (c *client) cutFrom(node api.NodeID) bool { return node == c.unreachable && !c.healed }
 
 // clientsCluster is the router.Cluster of a client. A frozen node passes for Up, so that calls find it slow.
 type clientsCluster struct{ *client }
@@ -229,7 +229,7 @@ type clientsCluster struct{ *client }
 func (c clientsCluster) View() *topology.View { return c.view }
 func (clientsCluster) RefreshView()           {}
 
-func (c clientsCluster) Health(node uint32) router.Health {
+func (c clientsCluster) Health(node api.NodeID) router.Health {
 	if c.processOf(node) == nil || c.cutFrom(node) {
 		return router.Suspect
 	}

@@ -45,7 +45,11 @@ func (l *workload) outage() {
 // writeThroughout allows each leader of a base shard to hold a write up once, for a lease. That may come
 // late: an idle index leader goes on fetching from its own node until its log first sticks.
 func (l *workload) writeThroughout(length time.Duration) {
-	c, heldUp := l.newClient("writer"), map[[2]uint64]bool{}
+	type leadership struct {
+		shard api.ShardID
+		term  api.Term
+	}
+	c, heldUp := l.newClient("writer"), map[leadership]bool{}
 	c.timeout = leasesOver
 	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
 		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
@@ -54,7 +58,7 @@ func (l *workload) writeThroughout(length time.Duration) {
 		home := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.write(req, func(reply *api.WriteReply) {
 			try := c.lastTry
-			leader := [2]uint64{uint64(home), l.truths[home].term}
+			leader := leadership{home, l.truths[home].term}
 			slow := try.Done-try.Sent > time.Second
 			if reply == nil || slow && heldUp[leader] {
 				l.fail("a write failed or was held up again while shard %d was down, and needs no claim there", l.silenced)

@@ -26,19 +26,19 @@ type client struct {
 	// With a timeout of its own, a client is neither hasty nor slowed on its way.
 	timeout time.Duration
 	// unreachable, unless 0, is a node that it can reach only by way of others, until the faults end.
-	unreachable uint32
+	unreachable api.NodeID
 	// first, unless 0, is the replica that its next call asks first.
-	first uint32
+	first api.NodeID
 	// lastTry is the try that was last answered, or else the failure of the last call.
 	lastTry *history.Op
 
 	router *router.Router
 	tickAt time.Duration
-	called map[uint32]bool // by shard
+	called map[api.ShardID]bool // by shard
 }
 
 func (w *world) newClient(name string) *client {
-	return &client{world: w, name: name, called: map[uint32]bool{}}
+	return &client{world: w, name: name, called: map[api.ShardID]bool{}}
 }
 
 func asRefusal(err error) (refusal *api.Error) {

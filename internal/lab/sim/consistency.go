@@ -30,12 +30,12 @@ func (w *world) alterState() {
 	}
 }
 
-func checkRequest(shard uint32, cursor []byte) *wire.Request {
+func checkRequest(shard api.ShardID, cursor []byte) *wire.Request {
 	return &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: &api.CheckReplicasRequest{Shard: shard, Cursor: cursor}}}
 }
 
 // watchVerdicts fails the schedule at a difference that no fault made, though the cluster would mend it.
-func (p *process) watchVerdicts(id uint32, e *raftpb.Entry) {
+func (p *process) watchVerdicts(id api.ShardID, e *raftpb.Entry) {
 	for data := e.Data; len(data) > 0 && e.GetType() == raftpb.EntryNormal; {
 		command, n := protowire.ConsumeBytes(data)
 		data = data[n:]
@@ -54,9 +54,9 @@ func (p *process) watchVerdicts(id uint32, e *raftpb.Entry) {
 func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 	c, left := w.newClient("comparer"), 0
 	c.timeout = 4 * time.Second
-	runs := func(node uint32) bool { return w.processOf(node) != nil }
-	var check func(id uint32, cursor []byte)
-	check = func(id uint32, cursor []byte) {
+	runs := func(node api.NodeID) bool { return w.processOf(node) != nil }
+	var check func(id api.ShardID, cursor []byte)
+	check = func(id api.ShardID, cursor []byte) {
 		c.call(id, checkRequest(id, cursor), func(_ history.Call, reply *wire.Reply, err error) {
 			switch result := reply.GetCheckReplicas(); {
 			case w.view.Shard(id) == nil:
@@ -84,7 +84,7 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 }
 
 // checkStrays looks for itself. A snapshot from the altered replica can give the key to all.
-func (w *world) checkStrays(id uint32, nodes []uint32) {
+func (w *world) checkStrays(id api.ShardID, nodes []api.NodeID) {
 	has := map[bool]bool{}
 	for _, node := range nodes {
 		if p := w.processOf(node); p != nil && p.replicas[id] != nil {

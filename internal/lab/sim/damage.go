@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -40,7 +41,7 @@ func (w *world) strikeLater(age time.Duration, harm func(*disk)) {
 			others[1].takeAway(time.Second + w.upTo(longest))
 		}
 		m.keepDown(w.upTo(time.Second), w.chance(50))
-		m.disk.used = map[uint64]bool{} // It may lose whole replicas.
+		m.disk.used = map[api.ReplicaID]bool{} // It may lose whole replicas.
 		harm(m.disk)
 	})
 	w.faultsUntil = max(w.faultsUntil, w.now+age)
@@ -121,7 +122,7 @@ func (w *world) damageTwoLogs() {
 }
 
 func (w *world) canMend(images map[*machine]*disk) bool {
-	byShard := map[uint32][]*raftlog.Log{}
+	byShard := map[api.ShardID][]*raftlog.Log{}
 	for _, m := range w.machines {
 		if m.disk.node == 0 || m == w.absentee {
 			continue
@@ -211,7 +212,7 @@ func (w *world) mixAgesAcrossFailover() {
 		m.disk.engine.Flush()
 		m.keepDown(w.upTo(time.Second), false)
 		w.note("%s gets back its older log", m)
-		m.disk.files, m.disk.used = old.files, map[uint64]bool{}
+		m.disk.files, m.disk.used = old.files, map[api.ReplicaID]bool{}
 	})
 	w.faultsUntil = max(w.faultsUntil, w.now+age)
 }
@@ -230,7 +231,7 @@ func (w *world) damageReplacement() {
 	age := away + between(w.schedule, time.Second/2, 2*time.Second)
 	w.during(age, func() {
 		m.keepDown(w.upTo(time.Second), w.chance(50))
-		m.disk.engine, m.disk.used = old.engine, map[uint64]bool{} // So the entries are applied again.
+		m.disk.engine, m.disk.used = old.engine, map[api.ReplicaID]bool{} // So the entries are applied again.
 		before := w.openLogs(old).Logs()
 		for _, l := range w.openLogs(m.image()).Logs() {
 			if at := slices.IndexFunc(before, func(b *raftlog.Log) bool { return b.ID() == l.ID() }); at >= 0 {
@@ -269,7 +270,7 @@ func (p *process) addUnsent(d *disk) {
 		wire.MustDecode(&meta, l.Meta())
 		last, term := l.End()
 		current, _, _ := l.HardState()
-		if t := p.truths[meta.Shard]; t != nil && t.leaders[term] == p && term == current && last == l.LastIndex() {
+		if t := p.truths[meta.Shard]; t != nil && t.leaders[api.Term(term)] == p && term == current && last == l.LastIndex() {
 			writer.Adopt(l)
 			for i := range uint64(100) {
 				l.Append([]*raftpb.Entry{{Index: new(last + 1 + i), Term: &term}})
@@ -344,7 +345,7 @@ func (p *process) checkAligned(states map[uint64]*wire.Applied) {
 		var meta wire.ReplicaMeta
 		wire.MustDecode(&meta, l.Meta())
 		applied := states[meta.Space]
-		if term, err := l.Term(applied.GetIndex()); applied != nil && l.LastIndex() > 0 && (err != nil || term != applied.Term) {
+		if term, err := l.Term(applied.GetIndex()); applied != nil && l.LastIndex() > 0 && (err != nil || api.Term(term) != applied.Term) {
 			p.fail("the log of shard %d on %s does not go on from its state", meta.Shard, p.machine)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/checker"
 )
 
@@ -43,7 +44,7 @@ func TestAReplicaThatGivesUpItsStateIsRebuilt(t *testing.T) {
 
 // plainWorld is a cluster with no faults but those that the test makes.
 func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
-	w := &world{schedule: newSchedule(seed, Trace{}), homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
+	w := &world{schedule: newSchedule(seed, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 1 << 20, snapshotChunkBytes: 256,
 	}}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -19,26 +20,28 @@ type leases struct {
 }
 
 type lease struct {
-	source        uint32
-	term, through uint64
-	until         time.Duration
+	source  api.ShardID
+	term    api.Term
+	through api.LSN
+	until   time.Duration
 }
 
 // mark names the term of the index shard, and the attempt at the source.
 type mark struct {
-	key                         string
-	term, attemptTerm, sequence uint64
+	key               string
+	term, attemptTerm api.Term
+	sequence          uint64
 }
 
 // removal has the mark that the index shard's latest leader should have had.
 type removal struct {
 	mark
-	source uint32
-	lsn    uint64
+	source api.ShardID
+	lsn    api.LSN
 	at     time.Duration
 }
 
-func markOf(key []byte, term uint64, attempt *wire.Attempt) mark {
+func markOf(key []byte, term api.Term, attempt *wire.Attempt) mark {
 	return mark{string(key), term, attempt.Term, attempt.Sequence}
 }
 
@@ -58,7 +61,7 @@ func (w *watched) noteCommit(c *wire.Commit) {
 }
 
 // check excuses the leases of a deposed leader, which can confirm no page.
-func (l *leases) check(id uint32) error {
+func (l *leases) check(id api.ShardID) error {
 	for _, r := range l.removals {
 		if at := l.marks[r.mark]; at != 0 && at <= r.at {
 			continue

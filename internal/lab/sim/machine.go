@@ -52,32 +52,32 @@ type machine struct {
 	shortOfSpace int
 	wallError    time.Duration
 	// stranded, unless 0, is a shard of whose log the machine hears nothing.
-	stranded uint32
+	stranded api.ShardID
 }
 
 // disk is all that a node keeps in its directory.
 type disk struct {
 	store  uint64
-	node   uint32 // 0 until the store has joined
+	node   api.NodeID // 0 until the store has joined
 	view   *api.Delta
 	files  *vfs.MemFS
 	engine *memkv.Engine
 	hasLog bool
 	// used holds the replicas that have applied an entry here.
-	used map[uint64]bool
+	used map[api.ReplicaID]bool
 }
 
 // process is one run of a node.
 type process struct {
 	*world
 	machine *machine
-	node    uint32
+	node    api.NodeID
 	run     uint64
 	format  uint32 // the newest that it knows
 	host    *host.Host
 	logs    *raftlog.Store
 	// replicas holds the machine that was last opened for each shard.
-	replicas map[uint32]*watched
+	replicas map[api.ShardID]*watched
 
 	startedAt time.Duration
 	// Until thawAt nothing runs, and what is due gathers in frozen.
@@ -91,7 +91,7 @@ type process struct {
 func (m *machine) newDisk() *disk {
 	engine := memkv.New()
 	engine.TableKeys = 8
-	return &disk{store: m.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: engine, used: map[uint64]bool{}}
+	return &disk{store: m.rand.Uint64() | 1, files: vfs.NewCrashableMem(), engine: engine, used: map[api.ReplicaID]bool{}}
 }
 
 func (m *machine) replaceDisk() {
@@ -138,7 +138,7 @@ func (m *machine) boot() {
 func (m *machine) join(run uint64) {
 	m.joining, m.dark = true, false
 	answered := false
-	admit := func(node uint32, view *api.Delta) {
+	admit := func(node api.NodeID, view *api.Delta) {
 		if !answered {
 			answered, m.joining, m.disk.node, m.disk.view = true, false, node, view
 			if m.held == 0 {
@@ -173,7 +173,7 @@ func (m *machine) start(run uint64) {
 	d := m.disk
 	m.upgradeIfRefused()
 	m.note("%s starts as node %d", m, d.node)
-	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[uint32]*watched{}}
+	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[api.ShardID]*watched{}}
 	p.format = m.newestFormat()
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true

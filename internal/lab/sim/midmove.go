@@ -30,13 +30,13 @@ func (w *world) giveUpMidMove() {
 			w.suspect = leader
 			w.loseSuspect()
 			for _, p := range w.processes() {
-				p.do(func() { p.host.GiveUp(&wire.Lost{Nodes: []uint32{leader.disk.node}}) })
+				p.do(func() { p.host.GiveUp(&wire.Lost{Nodes: []api.NodeID{leader.disk.node}}) })
 			}
 		})
 	}
 }
 
-func (p *process) springTrap(shard uint32, e *raftpb.Entry) {
+func (p *process) springTrap(shard api.ShardID, e *raftpb.Entry) {
 	if p.onRemoval == nil || shard != api.CatalogShard || e.GetType() != raftpb.EntryConfChange || p.truths[shard].leader() != p {
 		return
 	}

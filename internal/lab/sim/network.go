@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -35,11 +36,11 @@ func (w *world) clientLatency() time.Duration {
 }
 
 // Send makes a process a host.Network.
-func (p *process) Send(node uint32, frame []byte) {
+func (p *process) Send(node api.NodeID, frame []byte) {
 	var header [16]byte
 	binary.BigEndian.PutUint64(header[:], uint64(p.now))
-	binary.BigEndian.PutUint32(header[8:], p.node)
-	binary.BigEndian.PutUint32(header[12:], node)
+	binary.BigEndian.PutUint32(header[8:], uint32(p.node))
+	binary.BigEndian.PutUint32(header[12:], uint32(node))
 	_, _ = p.digest.Write(header[:])
 	_, _ = p.digest.Write(frame)
 
@@ -70,7 +71,7 @@ func (p *process) Send(node uint32, frame []byte) {
 	}
 }
 
-func (p *process) awaitAnswer(l *link, to *machine, node uint32) {
+func (p *process) awaitAnswer(l *link, to *machine, node api.NodeID) {
 	frozen := to.process != nil && to.process.thawAt > p.now
 	switch {
 	case l.cut == 0 && to.links[p.machine.number].cut == 0 && !to.dark && !frozen:
@@ -123,7 +124,7 @@ func (p *process) echo(to *machine, data []byte) []byte {
 	return wire.Encode(&frame)
 }
 
-func (p *process) receive(from uint32, frame []byte) {
+func (p *process) receive(from api.NodeID, frame []byte) {
 	p.tellFrame(from, frame)
 	if err := p.host.Receive(from, frame); err != nil {
 		panic(err)

@@ -18,7 +18,7 @@ const (
 
 // rebuilding empties a follower's disk, under writes that never end.
 func rebuilding(t *testing.T, seed uint64) (w *world, leader, target *machine) {
-	w = &world{schedule: newSchedule(seed, Trace{}), homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, settings: settings{
+	w = &world{schedule: newSchedule(seed, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 24 << 10, snapshotChunkBytes: 4 << 10,
 	}}

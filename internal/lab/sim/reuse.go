@@ -168,7 +168,7 @@ func (r *reuser) once(holds func() bool, then func()) {
 }
 
 // holders returns the machines that have a shard, in any order.
-func (w *world) holders(shard uint32) (all []*machine) {
+func (w *world) holders(shard api.ShardID) (all []*machine) {
 	for _, m := range w.view.Shard(shard).GetMembers() {
 		if home := w.homes[m.Node]; home != nil {
 			all = append(all, home)
@@ -180,7 +180,7 @@ func (w *world) holders(shard uint32) (all []*machine) {
 
 // cutOffMajority lets a shard serve on by itself. Of a few such sides it takes the one that
 // stops least of what a drop needs besides: the catalog above all, then the table's other shards.
-func (w *world) cutOffMajority(shard uint32) {
+func (w *world) cutOffMajority(shard api.ShardID) {
 	harm := func(side []*machine) (sum int) {
 		for _, s := range w.view.Shards() {
 			left := slices.DeleteFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(side, m) })
@@ -213,7 +213,7 @@ func (w *world) cutOffMajority(shard uint32) {
 
 // strand keeps one follower from hearing of its shard's log and of the catalog, while it can still ask others.
 // A broken link seldom does that for long, since calls go round it.
-func (w *world) strand(shard uint32) {
+func (w *world) strand(shard api.ShardID) {
 	// The drop waits for a leader that hears nothing. Now and then it is to wait for a base shard's, while the others go on.
 	baseToo := w.chance(50)
 	leads := func(m *machine, concerned func(*api.Shard) bool) bool {
@@ -310,7 +310,7 @@ func (v *visitor) refreshWith(percent int) {
 }
 
 // locator finds a request's shard in a table, or says why there is none.
-type locator func(*api.Table) (uint32, *api.Error)
+type locator func(*api.Table) (api.ShardID, *api.Error)
 
 // call believes its own copy unless that refuses, which only the catalog's can do for good.
 func (v *visitor) call(req *wire.Request, locate locator, record recorder, done func(*wire.Reply, error)) {
@@ -357,7 +357,7 @@ func (v *visitor) call(req *wire.Request, locate locator, record recorder, done 
 }
 
 func (v *visitor) write(req *api.WriteRequest, tries int, done func()) {
-	locate := func(t *api.Table) (uint32, *api.Error) {
+	locate := func(t *api.Table) (api.ShardID, *api.Error) {
 		return schema.RecordShard(t, must(schema.WriteKey(t, req))), nil
 	}
 	hopeless := false
@@ -377,7 +377,7 @@ func (v *visitor) write(req *api.WriteRequest, tries int, done func()) {
 }
 
 func (v *visitor) get(req *api.GetRequest, done func()) {
-	locate := func(t *api.Table) (uint32, *api.Error) {
+	locate := func(t *api.Table) (api.ShardID, *api.Error) {
 		return schema.RecordShard(t, must(schema.ExactKey(t, req.Key))), nil
 	}
 	v.call(&wire.Request{Op: &wire.Request_Get{Get: req}}, locate, v.client.recordRead, func(*wire.Reply, error) { done() })
@@ -385,7 +385,7 @@ func (v *visitor) get(req *api.GetRequest, done func()) {
 
 func (v *visitor) lookUp(match fields, done func()) {
 	req := &api.QueryRequest{Table: trials, Index: trialIndex, Match: match.Encode(), Tokens: strings.Fields(v.token)}
-	locate := func(t *api.Table) (uint32, *api.Error) {
+	locate := func(t *api.Table) (api.ShardID, *api.Error) {
 		x, refusal := topology.ServingIndex(t, trialIndex)
 		if refusal != nil {
 			return 0, refusal

@@ -55,7 +55,7 @@ func (w *world) giveUpOnLost(reports []*wire.Report) {
 	if !w.othersMayBeOld {
 		return // A majority on disks that are known to be current needs no operator.
 	}
-	lost := &wire.Lost{Nodes: []uint32{w.lostNode}}
+	lost := &wire.Lost{Nodes: []api.NodeID{w.lostNode}}
 	for _, p := range w.processes() {
 		p.do(func() { p.host.GiveUp(lost) })
 	}

@@ -83,7 +83,7 @@ type world struct {
 	*schedule
 	settings
 	machines []*machine
-	homes    map[uint32]*machine // by node
+	homes    map[api.NodeID]*machine // by node
 	// act counts the times that the cluster has been repaired, and then hurt again.
 	act int
 	// suspect is the one machine whose disk may be lost in this act.
@@ -92,7 +92,7 @@ type world struct {
 	absentee *machine
 	// view is the newest that any node has.
 	view   *topology.View
-	truths map[uint32]*truth // by shard
+	truths map[api.ShardID]*truth // by shard
 
 	releases map[uint64]*release // by store
 
@@ -107,7 +107,7 @@ type world struct {
 	// Some faults end by starting others, which the healing does not cut short.
 	undoneAt time.Duration
 	// lostNode is the store that this act has lost for good, or 0.
-	lostNode uint32
+	lostNode api.NodeID
 	givingUp bool
 	// othersMayBeOld says that a machine other than the suspect has lost its marker in this act, or has started on a damaged log.
 	othersMayBeOld bool
@@ -118,7 +118,7 @@ type world struct {
 	echoes      int // counts the faults that reorder the restart rule's messages
 	// A calm schedule has no fault but the one of its plot.
 	calm     bool
-	silenced uint32
+	silenced api.ShardID
 	// Frames that are held up keep their time of arrival, so healing cannot cut a stall short.
 	stalledUntil time.Duration
 
@@ -165,7 +165,7 @@ type settings struct {
 // Run plays the schedule of a seed.
 func Run(seed uint64, trace Trace) (result Result) {
 	s := newSchedule(seed, trace)
-	w := &world{schedule: s, homes: map[uint32]*machine{}, truths: map[uint32]*truth{}, releases: map[uint64]*release{}, settings: settings{
+	w := &world{schedule: s, homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
 		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
@@ -268,7 +268,7 @@ func (w *world) newMachine() *machine {
 }
 
 // processOf returns a node's process, or nil if it is not running.
-func (w *world) processOf(node uint32) *process {
+func (w *world) processOf(node api.NodeID) *process {
 	if m := w.homes[node]; m != nil && m.process != nil && m.process.node == node {
 		return m.process
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 var (
@@ -21,7 +23,7 @@ var (
 
 func TestSchedules(t *testing.T) {
 	if *trace {
-		if err := Run(*first, Trace{To: os.Stdout, Shard: uint32(*traceOf)}).Err; err != nil {
+		if err := Run(*first, Trace{To: os.Stdout, Shard: api.ShardID(*traceOf)}).Err; err != nil {
 			t.Fatal(err)
 		}
 		return

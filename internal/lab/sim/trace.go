@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -13,7 +14,7 @@ type Trace struct {
 	// To gets a line for each fault, call and election, and the nodes' logs.
 	To io.Writer
 	// Shard, unless 0, adds every message to and from that shard.
-	Shard uint32
+	Shard api.ShardID
 }
 
 // note adds a line to the trace and to the digest.
@@ -29,7 +30,7 @@ func (s *schedule) tell(line string) {
 	}
 }
 
-func (p *process) tellFrame(from uint32, data []byte) {
+func (p *process) tellFrame(from api.NodeID, data []byte) {
 	if p.trace.Shard == 0 {
 		return
 	}

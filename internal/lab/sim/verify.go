@@ -36,7 +36,7 @@ func (w *world) verifyIndexes() {
 type digests map[place]uint64
 
 type place struct {
-	shard uint32
+	shard api.ShardID
 	key   string
 }
 
@@ -83,7 +83,7 @@ func (c *client) verify(t *api.Table, x *api.Index) error {
 }
 
 // verifyRecord reads one record, and then its entry as of the same LSN.
-func (c *client) verifyRecord(x *api.Index, source uint32, record *wire.Expected) error {
+func (c *client) verifyRecord(x *api.Index, source api.ShardID, record *wire.Expected) error {
 	read, err := c.ask(source, &wire.Request{Op: &wire.Request_Expect{Expect: &wire.Expect{Build: x.Build, Keys: [][]byte{record.Key}}}})
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (c *client) verifyRecord(x *api.Index, source uint32, record *wire.Expected
 }
 
 // ask makes a call, and runs the world until it is answered.
-func (c *client) ask(shard uint32, req *wire.Request) (reply *wire.Reply, err error) {
+func (c *client) ask(shard api.ShardID, req *wire.Request) (reply *wire.Reply, err error) {
 	answered := false
 	c.call(shard, req, func(_ history.Call, r *wire.Reply, e error) { reply, err, answered = r, e, true })
 	if !c.await("a shard to answer its verifier", func() bool { return answered }) {

@@ -25,9 +25,9 @@ type truth struct {
 	digests []uint64
 	// entries holds a digest of each entry applied, by index. Not every entry has commands.
 	entries map[uint64]uint64
-	leaders map[uint64]*process // by term
-	term    uint64              // the latest that had a leader
-	pushed  uint64              // the highest LSN that any leader has pushed
+	leaders map[api.Term]*process // by term
+	term    api.Term              // the latest that had a leader
+	pushed  api.LSN               // the highest LSN that any leader has pushed
 	// altered says that a fault has made a replica differ.
 	altered bool
 	leases
@@ -40,7 +40,7 @@ func (t *truth) leader() *process { return t.leaders[t.term] }
 type watched struct {
 	shard.Machine
 	process *process
-	id      uint32
+	id      api.ShardID
 	truth   *truth
 
 	commands, digest uint64
@@ -50,9 +50,9 @@ type watched struct {
 	stray bool
 }
 
-func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	if p.truths[id] == nil {
-		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[uint64]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
+		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
 	}
 	w := &watched{process: p, id: id, truth: p.truths[id], space: space}
 	p.replicas[id] = w
@@ -71,7 +71,7 @@ func (p *process) open(id uint32, kind api.Shard_Kind, space kv.Space, state []b
 	return w
 }
 
-func (p *process) applying(id uint32, replica uint64, e *raftpb.Entry) {
+func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
 	p.machine.disk.used[replica] = true
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
 	if first, ok := entries[e.GetIndex()]; ok && first != digest {
@@ -91,7 +91,7 @@ func (p *process) checkDeleted(d *disk) {
 	}
 	for _, s := range d.view.Shards {
 		for _, m := range s.Members {
-			if d.used[m.Replica] && !slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return l.ID() == m.Replica }) {
+			if d.used[m.Replica] && !slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return api.ReplicaID(l.ID()) == m.Replica }) {
 				p.fail("%s has deleted its replica of shard %d, which its saved catalog still lists", p.machine, s.Id)
 			}
 		}
@@ -149,7 +149,7 @@ func (w *watched) Read(env shard.Replica) shard.Reader {
 type watchedLeader struct {
 	shard.Leader
 	*watched
-	term uint64
+	term api.Term
 }
 
 func (l watchedLeader) Serve(req *shard.Request) {
@@ -167,8 +167,9 @@ type watchedEnv struct {
 	*watched
 }
 
-func (e watchedEnv) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	var pushed, term uint64
+func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	var pushed api.LSN
+	var term api.Term
 	if t := e.process.truths[to]; t != nil {
 		pushed, term = t.pushed, t.term
 	}
@@ -192,7 +193,7 @@ type watchedTerm struct {
 	*watched
 }
 
-func (t watchedTerm) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (t watchedTerm) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
 }
 

@@ -22,7 +22,7 @@ func Fingerprint(w *api.WriteRequest) uint64 {
 		}
 	}
 	if w.IfAbsent || w.IfVersion != nil {
-		sum = chain(chain(sum, 1), w.GetIfVersion())
+		sum = chain(chain(sum, 1), uint64(w.GetIfVersion()))
 	}
 	return sum
 }

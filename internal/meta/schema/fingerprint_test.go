@@ -20,8 +20,8 @@ func TestAFingerprintTellsWritesApartAndNotTheirSpellings(t *testing.T) {
 	id := fields(`"id":1`)
 	writes := [][]*api.WriteRequest{
 		{put(`"id":1`), put(`"id":1.0`), put(`"id":10e-1`), {Fields: id, Table: "t", Retry: true, ReturnRecord: true}},
-		{{Fields: id, IfAbsent: true}, {Fields: id, IfVersion: new(uint64(0))}},
-		{{Fields: id, IfVersion: new(uint64(1))}},
+		{{Fields: id, IfAbsent: true}, {Fields: id, IfVersion: new(api.LSN(0))}},
+		{{Fields: id, IfVersion: new(api.LSN(1))}},
 		{{Op: remove, Key: id}},
 		{{Op: update, Key: id}},
 		{{Op: update, Key: id, Remove: []string{"a", "b"}}, {Op: update, Key: id, Remove: []string{"b", "a", "b"}}},

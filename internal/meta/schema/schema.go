@@ -40,12 +40,12 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
 func Hash(encoded []byte) uint64 { return xxhash.Sum64(encoded) }
 
 // RecordShard returns the base shard that holds an encoded key.
-func RecordShard(table *api.Table, key []byte) uint32 {
+func RecordShard(table *api.Table, key []byte) api.ShardID {
 	return table.Ranges[topology.Locate(table.Ranges, Hash(key))].Shard
 }
 
 // BucketShard returns the index shard that holds one bucket of a value.
-func BucketShard(ranges []*api.Range, value []byte, bucket int) uint32 {
+func BucketShard(ranges []*api.Range, value []byte, bucket int) api.ShardID {
 	return ranges[(topology.Locate(ranges, Hash(value))+bucket)%len(ranges)].Shard
 }
 

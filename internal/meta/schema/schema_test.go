@@ -76,7 +76,7 @@ func TestBadWritesAreNamed(t *testing.T) {
 		"both set and remove":  {Op: update, Key: key, Fields: doc(`{"a":2}`), Remove: []string{"b", "a"}},
 		"request_id is too":    {Fields: key, RequestId: make([]byte, MaxRequestIDBytes+1)},
 		"retry needs":          {Fields: key, Retry: true},
-		"cannot both hold":     {Fields: key, IfAbsent: true, IfVersion: new(uint64(1))},
+		"cannot both hold":     {Fields: key, IfAbsent: true, IfVersion: new(api.LSN(1))},
 		"unknown op":           {Op: 9},
 	} {
 		_, err := WriteKey(orders, w)

@@ -37,12 +37,13 @@ type Token struct {
 
 // Position is a place in one base shard's change log.
 type Position struct {
-	Table, Shard uint32
-	LSN          uint64
+	Table api.TableID
+	Shard api.ShardID
+	LSN   api.LSN
 }
 
 // Encode returns the token for one write.
-func Encode(cluster uint64, table, shard uint32, lsn uint64) string {
+func Encode(cluster uint64, table api.TableID, shard api.ShardID, lsn api.LSN) string {
 	return Token{cluster, []Position{{table, shard, lsn}}}.String()
 }
 
@@ -52,7 +53,7 @@ func (t Token) String() string {
 	for _, p := range t.Positions {
 		b = binary.AppendUvarint(b, uint64(p.Table))
 		b = binary.AppendUvarint(b, uint64(p.Shard))
-		b = binary.AppendUvarint(b, p.LSN)
+		b = binary.AppendUvarint(b, uint64(p.LSN))
 	}
 	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 	return string(encoding.AppendEncode(b[len(b):], b))
@@ -89,7 +90,7 @@ func Parse(text string) (Token, error) {
 		if parts[0] > math.MaxUint32 || parts[1] > math.MaxUint32 {
 			return Token{}, damaged()
 		}
-		t.Positions = append(t.Positions, Position{uint32(parts[0]), uint32(parts[1]), parts[2]})
+		t.Positions = append(t.Positions, Position{api.TableID(parts[0]), api.ShardID(parts[1]), api.LSN(parts[2])})
 	}
 	return t, nil
 }

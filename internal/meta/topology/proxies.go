@@ -11,17 +11,17 @@ import (
 const proxyGroups = 16
 
 // ProxyGroup divides the nodes into a few sets, each of which is reached through one batching proxy.
-func ProxyGroup(node uint32) int { return int(node % proxyGroups) }
+func ProxyGroup(node api.NodeID) int { return int(node % proxyGroups) }
 
 // Proxies returns a node for each proxy group, or nil unless over `above` nodes are active.
 // They are those that have least else to do. Nodes whose views differ may choose
 // differently, which only spoils the sharing of frames.
-func (v *View) Proxies(above int) []uint32 {
+func (v *View) Proxies(above int) []api.NodeID {
 	nodes := slices.DeleteFunc(v.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
 	if len(nodes) <= above {
 		return nil
 	}
-	work := map[uint32]int{}
+	work := map[api.NodeID]int{}
 	for _, s := range v.shards {
 		for _, m := range s.Members {
 			switch {
@@ -37,7 +37,7 @@ func (v *View) Proxies(above int) []uint32 {
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b *api.Node) int { return work[a.Id] - work[b.Id] })
-	proxies := make([]uint32, proxyGroups)
+	proxies := make([]api.NodeID, proxyGroups)
 	for group := range proxies {
 		proxies[group] = nodes[group%len(nodes)].Id
 	}

@@ -23,9 +23,9 @@ type View struct {
 	// right on. Its copy says nothing of any other.
 	OnlyTables []string
 
-	nodes  map[uint32]*api.Node
-	tables map[uint32]*api.Table
-	shards map[uint32]*api.Shard
+	nodes  map[api.NodeID]*api.Node
+	tables map[api.TableID]*api.Table
+	shards map[api.ShardID]*api.Shard
 	named  map[string]*api.Table
 
 	apiKeys map[uint32]*api.APIKey
@@ -74,10 +74,10 @@ func (v *View) Whole() *api.Delta {
 }
 
 // Node returns a node, or nil.
-func (v *View) Node(id uint32) *api.Node { return v.nodes[id] }
+func (v *View) Node(id api.NodeID) *api.Node { return v.nodes[id] }
 
 // Table returns a table, or nil.
-func (v *View) Table(id uint32) *api.Table { return v.tables[id] }
+func (v *View) Table(id api.TableID) *api.Table { return v.tables[id] }
 
 // TableNamed returns the table that has a name now, or nil. It may be one that is being dropped.
 func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
@@ -119,7 +119,7 @@ func (v *View) Outgrew(n *api.Node) bool {
 }
 
 // Shard returns a shard, or nil.
-func (v *View) Shard(id uint32) *api.Shard { return v.shards[id] }
+func (v *View) Shard(id api.ShardID) *api.Shard { return v.shards[id] }
 
 // APIKey returns an API key, or nil.
 func (v *View) APIKey(id uint32) *api.APIKey { return v.apiKeys[id] }
@@ -174,7 +174,7 @@ func Replaced(t *api.Table, x *api.Index) (earlier []*api.Index) {
 }
 
 // Build returns one of a table's builds, or nil.
-func Build(t *api.Table, build uint32) *api.Index {
+func Build(t *api.Table, build api.BuildID) *api.Index {
 	for _, x := range t.GetIndexes() {
 		if x.Build == build {
 			return x

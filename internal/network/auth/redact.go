@@ -18,7 +18,7 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 		Nodes: delta.Nodes, RemovedNodes: delta.RemovedNodes,
 		RemovedTables: delta.RemovedTables, RemovedShards: delta.RemovedShards, // bare numbers
 	}
-	hidden := map[uint32]bool{}
+	hidden := map[api.TableID]bool{}
 	for _, table := range view.Tables() {
 		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
 	}

@@ -29,7 +29,7 @@ const (
 type locator func(*topology.View) (target, error)
 
 type target struct {
-	shard uint32
+	shard api.ShardID
 	// anyReplica says that a follower may be able to answer.
 	anyReplica bool
 	// pick, unless 0, picks the replica that is asked first.
@@ -39,7 +39,7 @@ type target struct {
 // event tells a call of the end of one of its tries: a reply, or the loss of its connection.
 // Every try has one, unless it is withdrawn. An event with no node only wakes the call.
 type event struct {
-	node  uint32
+	node  api.NodeID
 	id    uint64
 	reply *api.NativeReply
 	lost  *api.Error

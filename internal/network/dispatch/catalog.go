@@ -68,14 +68,14 @@ func (d *Dispatcher) Adopt(view *topology.View) {
 			break
 		}
 	}
-	builds := map[uint32]bool{}
+	builds := map[api.BuildID]bool{}
 	for _, table := range view.Tables() {
 		for _, index := range table.Indexes {
 			builds[index.Build] = true
 		}
 	}
-	d.indexes.retain(func(build uint32) bool { return builds[build] })
-	d.links.retain(func(node uint32) bool { return view.Node(node) != nil })
+	d.indexes.retain(func(build api.BuildID) bool { return builds[build] })
+	d.links.retain(func(node api.NodeID) bool { return view.Node(node) != nil })
 	d.wakeAll()
 }
 

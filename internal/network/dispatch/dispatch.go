@@ -57,8 +57,8 @@ type Dispatcher struct {
 	catalog catalog
 	stripes [stripes]stripe
 
-	links   registry[uint32, *link]
-	indexes registry[uint32, *schema.Index]
+	links   registry[api.NodeID, *link]
+	indexes registry[api.BuildID, *schema.Index]
 	relays  relays
 }
 

@@ -35,7 +35,7 @@ var errSilent = errors.New("it does not answer")
 // answers the ping, and is left in peace.
 type link struct {
 	owner   *Dispatcher
-	node    uint32
+	node    api.NodeID
 	suspect atomic.Bool
 	open    atomic.Pointer[connection] // nil until the handshake is over
 
@@ -62,7 +62,7 @@ type connection struct {
 	queue *outbox.Queue
 }
 
-func (d *Dispatcher) link(node uint32) *link {
+func (d *Dispatcher) link(node api.NodeID) *link {
 	return d.links.get(node, func() *link {
 		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
 		l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)

@@ -74,7 +74,7 @@ func (d *Dispatcher) scanShard(ctx context.Context, name string, at *scanCursor,
 //
 //	format (1) | table (4) | start (8) | after (any) | CRC-32 of all that (4)
 type scanCursor struct {
-	table uint32
+	table api.TableID
 	start uint64
 	// after is the last key returned from the range that begins at start.
 	after []byte
@@ -86,7 +86,7 @@ const (
 )
 
 func (at scanCursor) encode() []byte {
-	b := binary.BigEndian.AppendUint32([]byte{scanCursorFormat}, at.table)
+	b := binary.BigEndian.AppendUint32([]byte{scanCursorFormat}, uint32(at.table))
 	b = append(binary.BigEndian.AppendUint64(b, at.start), at.after...)
 	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
@@ -99,5 +99,5 @@ func parseScanCursor(b []byte) (scanCursor, error) {
 	if end < scanCursorHead || b[0] != scanCursorFormat || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return scanCursor{}, api.Errorf(api.Error_INVALID, "the cursor is damaged; pass it on just as a scan returned it")
 	}
-	return scanCursor{table: binary.BigEndian.Uint32(b[1:]), start: binary.BigEndian.Uint64(b[5:]), after: b[scanCursorHead:end]}, nil
+	return scanCursor{table: api.TableID(binary.BigEndian.Uint32(b[1:])), start: binary.BigEndian.Uint64(b[5:]), after: b[scanCursorHead:end]}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 )
@@ -42,8 +43,8 @@ func (s *stripe) init(d *Dispatcher) {
 }
 
 // stripeOf hashes the id, since placement deals out consecutive ids in rounds.
-func (d *Dispatcher) stripeOf(shard uint32) *stripe {
-	return &d.stripes[shard*0x9E3779B1>>(32-stripeBits)]
+func (d *Dispatcher) stripeOf(shard api.ShardID) *stripe {
+	return &d.stripes[uint32(shard)*0x9E3779B1>>(32-stripeBits)]
 }
 
 // lock begins an event, and returns its time. The time is read under the lock, so it never goes back.
@@ -91,7 +92,7 @@ func (s *stripe) close() {
 }
 
 // suspected tells every router that a node has fallen silent.
-func (d *Dispatcher) suspected(node uint32) {
+func (d *Dispatcher) suspected(node api.NodeID) {
 	for i := range d.stripes {
 		s := &d.stripes[i]
 		now := s.lock(nil)
@@ -117,7 +118,7 @@ type cluster struct{ *Dispatcher }
 
 func (c cluster) View() *topology.View { return c.catalog.view.Load() }
 
-func (c cluster) Health(node uint32) router.Health {
+func (c cluster) Health(node api.NodeID) router.Health {
 	switch {
 	case c.isLocal(node):
 		return router.Up

@@ -40,8 +40,8 @@ type Peer struct {
 
 // Events is where a Monitor's conclusions go.
 type Events interface {
-	Send(node uint32, heartbeat *wire.PeerHeartbeat)
-	Changed(node uint32, peer Peer)
+	Send(node api.NodeID, heartbeat *wire.PeerHeartbeat)
+	Changed(node api.NodeID, peer Peer)
 	// Sync writes something to the disk, and calls done once it is synced.
 	Sync(done func())
 }
@@ -66,7 +66,7 @@ type Monitor struct {
 
 type watched struct {
 	Peer
-	node        uint32
+	node        api.NodeID
 	sharesShard bool
 	fast        bool
 	wantedUntil time.Duration
@@ -81,7 +81,7 @@ func New(events Events, run uint64, silence, now time.Duration) *Monitor {
 }
 
 // Watch sets the nodes that share a shard with this one. They must be sorted.
-func (m *Monitor) Watch(nodes []uint32, now time.Duration) {
+func (m *Monitor) Watch(nodes []api.NodeID, now time.Duration) {
 	for _, node := range nodes {
 		m.peer(node, now)
 	}
@@ -118,7 +118,7 @@ func (m *Monitor) Tick(now time.Duration) {
 }
 
 // Heard takes a peer's heartbeat.
-func (m *Monitor) Heard(node uint32, heartbeat *wire.PeerHeartbeat, now time.Duration) {
+func (m *Monitor) Heard(node api.NodeID, heartbeat *wire.PeerHeartbeat, now time.Duration) {
 	p := m.peer(node, now)
 	restarted := heartbeat.Run != p.run
 	if restarted && p.run != 0 {
@@ -155,7 +155,7 @@ func (m *Monitor) Heard(node uint32, heartbeat *wire.PeerHeartbeat, now time.Dur
 }
 
 // Disconnected marks a node as down until its next heartbeat.
-func (m *Monitor) Disconnected(node uint32, now time.Duration) {
+func (m *Monitor) Disconnected(node api.NodeID, now time.Duration) {
 	if i, ok := m.find(node); ok {
 		m.setDown(m.peers[i], true, now)
 	}
@@ -204,11 +204,11 @@ func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {
 	}
 }
 
-func (m *Monitor) find(node uint32) (int, bool) {
-	return slices.BinarySearchFunc(m.peers, node, func(p *watched, node uint32) int { return int(p.node) - int(node) })
+func (m *Monitor) find(node api.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(m.peers, node, func(p *watched, node api.NodeID) int { return int(p.node) - int(node) })
 }
 
-func (m *Monitor) peer(node uint32, now time.Duration) *watched {
+func (m *Monitor) peer(node api.NodeID, now time.Duration) *watched {
 	i, ok := m.find(node)
 	if !ok {
 		p := &watched{Peer: Peer{Watched: true, Since: now}, node: node, heardAt: now}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -13,21 +14,21 @@ const thisRun = 11
 type node struct {
 	*Monitor
 	now        time.Duration
-	peers      map[uint32]Peer
+	peers      map[api.NodeID]Peer
 	heartbeats int
 	syncs      []func()
 }
 
 func newNode() *node {
-	n := &node{now: time.Second, peers: map[uint32]Peer{}}
+	n := &node{now: time.Second, peers: map[api.NodeID]Peer{}}
 	n.Monitor = New(n, thisRun, DefaultSilence, n.now)
-	n.Watch([]uint32{2, 3}, n.now)
+	n.Watch([]api.NodeID{2, 3}, n.now)
 	return n
 }
 
-func (n *node) Send(uint32, *wire.PeerHeartbeat) { n.heartbeats++ }
-func (n *node) Changed(id uint32, peer Peer)     { n.peers[id] = peer }
-func (n *node) Sync(done func())                 { n.syncs = append(n.syncs, done) }
+func (n *node) Send(api.NodeID, *wire.PeerHeartbeat) { n.heartbeats++ }
+func (n *node) Changed(id api.NodeID, peer Peer)     { n.peers[id] = peer }
+func (n *node) Sync(done func())                     { n.syncs = append(n.syncs, done) }
 
 // live ticks for a while, hearing a heartbeat from node 2 each time unless it is nil.
 func (n *node) live(d time.Duration, heartbeat *wire.PeerHeartbeat) {

@@ -28,7 +28,7 @@ const (
 // Answer is a replica's answer to a try.
 type Answer struct {
 	// Node has the replica, and Via, unless 0, forwarded the answer.
-	Node, Via uint32
+	Node, Via api.NodeID
 	Err       *api.Error
 	// Follower says that it may have come from a replica that does not lead.
 	Follower bool
@@ -88,7 +88,7 @@ func (r *Router) lost(c *Call, cause *api.Error, wayToLeader bool) {
 }
 
 // take removes a try from those that are out. It returns the zero Try if there is none.
-func (c *Call) take(node, via uint32) (t Try) {
+func (c *Call) take(node, via api.NodeID) (t Try) {
 	if i := c.find(node, via); i >= 0 {
 		t = c.tries[i]
 		c.tries = slices.Delete(c.tries, i, i+1)

@@ -31,7 +31,7 @@ type Request interface {
 // Call is one request on its way to a shard. The driver fills in the exported fields, and owns the memory.
 type Call struct {
 	Request Request
-	Shard   uint32
+	Shard   api.ShardID
 	// Timeout bounds the call. Shards are told to give up sooner by Margin, so that their reasons arrive in time.
 	Timeout, Margin time.Duration
 
@@ -44,7 +44,7 @@ type Call struct {
 	// Hedge says that a follower may be of use, so one is asked as soon as the leader is suspect.
 	Hedge bool
 	// First, unless 0, is a replica to ask first. The leader is asked once that has refused, or is suspect or slow.
-	First uint32
+	First api.NodeID
 	// Routine says that nobody waits for the answer, so the call may go through a batching proxy.
 	Routine bool
 
@@ -76,7 +76,7 @@ type progress struct {
 // Try is one copy of a request.
 type Try struct {
 	// Node has the replica that is to serve it. Via, unless 0, is the node that forwards it there.
-	Node, Via uint32
+	Node, Via api.NodeID
 	// Batch lets Via hold it until its next tick.
 	Batch bool
 	// Retry must be set in a write. It has the shard log even a refusal, which then holds for every try.
@@ -92,7 +92,7 @@ type Try struct {
 }
 
 // Hop returns the node that the try is sent to.
-func (t Try) Hop() uint32 { return cmp.Or(t.Via, t.Node) }
+func (t Try) Hop() api.NodeID { return cmp.Or(t.Via, t.Node) }
 
 // Tries returns the tries that are out. It is valid until the router is next called.
 func (c *Call) Tries() []Try { return c.tries }
@@ -101,7 +101,7 @@ func (c *Call) Tries() []Try { return c.tries }
 func (c *Call) InDoubt() bool { return c.Write && (c.inDoubt || len(c.tries) > 0) }
 
 // find returns the place of the try that is out by some way, or -1. A batched try may be answered by either way.
-func (c *Call) find(node, via uint32) int {
+func (c *Call) find(node, via api.NodeID) int {
 	for i := range c.tries {
 		if t := &c.tries[i]; t.Node == node && (t.Via == via || t.Batch) {
 			return i
@@ -236,7 +236,7 @@ func (r *Router) send(c *Call, t Try) *api.Error {
 }
 
 // ResendBy has the direct try at a node sent again, unless it has ended by then.
-func (r *Router) ResendBy(c *Call, node uint32, at time.Duration) {
+func (r *Router) ResendBy(c *Call, node api.NodeID, at time.Duration) {
 	if i := c.find(node, 0); i >= 0 && at < c.tries[i].resendAt {
 		c.tries[i].resendAt = at
 		c.dueAt = min(c.dueAt, at)

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -33,23 +34,23 @@ const (
 )
 
 type forwarding struct {
-	bypasses map[uint32]bypass // by the node that is out of reach
+	bypasses map[api.NodeID]bypass // by the node that is out of reach
 	// proxies has a node for each proxy group, chosen by proxiesOf. It is nil in a small cluster.
-	proxies     []uint32
+	proxies     []api.NodeID
 	proxiesOf   *topology.View
-	linkedUntil map[uint32]time.Duration
+	linkedUntil map[api.NodeID]time.Duration
 }
 
 // bypass is kept for a node that replicas name as their leader, and that does not answer us.
 type bypass struct {
 	// via is 0 until the node has been missed for long enough.
-	via uint32
+	via api.NodeID
 	// since is when the present way to it, direct or by via, was chosen or last brought an answer.
 	since, until time.Duration
 }
 
 // via returns the node by which another is reached, or 0 if that is done directly.
-func (r *Router) via(node uint32) uint32 {
+func (r *Router) via(node api.NodeID) api.NodeID {
 	if len(r.bypasses) == 0 {
 		return 0
 	}
@@ -61,7 +62,7 @@ func (r *Router) via(node uint32) uint32 {
 }
 
 // reach returns the health of the way to a supposed leader. Nobody watches a bypass from end to end.
-func (r *Router) reach(node uint32) Health {
+func (r *Router) reach(node api.NodeID) Health {
 	switch {
 	case node == 0:
 		return Down
@@ -72,7 +73,7 @@ func (r *Router) reach(node uint32) Health {
 }
 
 // considerBypass takes a replica's word that the cached leader still leads. It reports whether calls now go by way of that replica.
-func (r *Router) considerBypass(c *Call, replica uint32) bool {
+func (r *Router) considerBypass(c *Call, replica api.NodeID) bool {
 	leader := c.route.leader
 	missedSince := r.now
 	switch health, direct := r.cluster.Health(leader), c.find(leader, 0); {
@@ -96,7 +97,7 @@ func (r *Router) considerBypass(c *Call, replica uint32) bool {
 }
 
 // Heard notes by which way an answer has come. Answered does that too, so this is for an answer whose call has ended.
-func (r *Router) Heard(node, via uint32, now time.Duration) {
+func (r *Router) Heard(node, via api.NodeID, now time.Duration) {
 	r.now = now
 	if len(r.bypasses) == 0 {
 		return
@@ -124,7 +125,7 @@ func (r *Router) sendBatched(c *Call) {
 	}
 }
 
-func (r *Router) noteLink(node uint32) {
+func (r *Router) noteLink(node api.NodeID) {
 	if r.proxies != nil {
 		r.linkedUntil[node] = r.now + linkInterval + time.Duration(r.rand.Int64N(int64(linkInterval)))
 	}

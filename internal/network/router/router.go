@@ -53,7 +53,7 @@ const (
 // Cluster is what a driver knows of the cluster. No method may call the router.
 type Cluster interface {
 	View() *topology.View
-	Health(node uint32) Health
+	Health(node api.NodeID) Health
 	// RefreshView says that the view may be behind the catalog. It must not wait.
 	RefreshView()
 }
@@ -97,8 +97,8 @@ type Router struct {
 // New makes a router that knows no leader yet.
 func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 	r := &Router{policy: policy, cluster: cluster, rand: rng}
-	r.routes, r.nextProbe = map[uint32]*route{}, Never
-	r.bypasses, r.linkedUntil = map[uint32]bypass{}, map[uint32]time.Duration{}
+	r.routes, r.nextProbe = map[api.ShardID]*route{}, Never
+	r.bypasses, r.linkedUntil = map[api.NodeID]bypass{}, map[api.NodeID]time.Duration{}
 	return r
 }
 
@@ -123,7 +123,7 @@ func (r *Router) Abort(c *Call, err *api.Error) {
 }
 
 // HealthChanged must be called when a node becomes Suspect or Down. A Lossy driver also calls it when a node is Up again.
-func (r *Router) HealthChanged(node uint32, now time.Duration) {
+func (r *Router) HealthChanged(node api.NodeID, now time.Duration) {
 	r.now = now
 	for _, c := range r.Calls() {
 		sentThere := slices.ContainsFunc(c.tries, func(t Try) bool { return t.Hop() == node })

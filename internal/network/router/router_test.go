@@ -19,7 +19,7 @@ type driver struct {
 	t      *testing.T
 	now    time.Duration
 	view   *topology.View
-	health map[uint32]Health
+	health map[api.NodeID]Health
 	// sent holds the tries that the test has not yet taken, and wakings counts the ticks.
 	sent    []sent
 	wakings int
@@ -39,14 +39,14 @@ type request struct {
 
 func newDriver(t *testing.T) *driver {
 	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
-	d := &driver{t: t, health: map[uint32]Health{}, view: new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
+	d := &driver{t: t, health: map[api.NodeID]Health{}, view: new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
 	d.Router = New(ClientPolicy, d, rand.New(rand.NewPCG(1, 2)))
 	return d
 }
 
-func (d *driver) View() *topology.View      { return d.view }
-func (d *driver) Health(node uint32) Health { return d.health[node] }
-func (d *driver) RefreshView()              {}
+func (d *driver) View() *topology.View          { return d.view }
+func (d *driver) Health(node api.NodeID) Health { return d.health[node] }
+func (d *driver) RefreshView()                  {}
 
 func (r *request) Withdraw(Try)        {}
 func (r *request) Done(err *api.Error) { r.done, r.err = true, err }
@@ -69,10 +69,10 @@ func (d *driver) take() (all []sent) {
 }
 
 // expect takes the tries that have been sent, which must have gone to these nodes.
-func (d *driver) expect(hops ...uint32) []sent {
+func (d *driver) expect(hops ...api.NodeID) []sent {
 	d.t.Helper()
 	all := d.take()
-	if !slices.EqualFunc(all, hops, func(s sent, hop uint32) bool { return s.Hop() == hop }) {
+	if !slices.EqualFunc(all, hops, func(s sent, hop api.NodeID) bool { return s.Hop() == hop }) {
 		d.t.Fatalf("sent %v, want tries at %v", all, hops)
 	}
 	return all
@@ -89,7 +89,9 @@ func (d *driver) tick() {
 	d.Tick(d.now)
 }
 
-func notLeader(hint uint32) *api.Error { return &api.Error{Code: api.Error_NOT_LEADER, Leader: hint} }
+func notLeader(hint api.NodeID) *api.Error {
+	return &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}
+}
 
 func TestTheWorkOfAnOutageDoesNotGrowWithTheCallsThatWait(t *testing.T) {
 	for _, calls := range []int{1, 10_000} {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -21,7 +22,7 @@ const (
 )
 
 type leaderCache struct {
-	routes map[uint32]*route // by shard
+	routes map[api.ShardID]*route // by shard
 	// prunedBy is the view by which routes were last pruned.
 	prunedBy *topology.View
 	// searching holds the routes that have had waiting calls since the last tick. None is due before nextProbe.
@@ -33,7 +34,7 @@ type leaderCache struct {
 // route is what the calls to one shard know together.
 type route struct {
 	// leader is 0 once it has denied that it leads, until another is named.
-	leader uint32
+	leader api.NodeID
 	// waiting holds the calls that are slow or parked, or whose leader is suspect. Of them all, so many are parked.
 	waiting []*Call
 	parked  int
@@ -45,7 +46,7 @@ type route struct {
 	probes int
 }
 
-func (r *Router) routeOf(shard uint32) *route {
+func (r *Router) routeOf(shard api.ShardID) *route {
 	rt := r.routes[shard]
 	if rt == nil {
 		listed := r.cluster.View().Shard(shard)
@@ -106,7 +107,7 @@ func (r *Router) followHint(rt *route) {
 }
 
 // confirmLeader sends the waiting calls to a leader that has answered, whatever its node's health is thought to be.
-func (r *Router) confirmLeader(rt *route, node uint32) {
+func (r *Router) confirmLeader(rt *route, node api.NodeID) {
 	rt.probes = 0
 	if node == rt.leader && rt.parked == 0 {
 		return

@@ -26,8 +26,8 @@ const (
 // Node is what a Caller needs of its node.
 type Node interface {
 	View() *topology.View
-	Peer(node uint32) liveness.Peer
-	Send(node uint32, e *wire.Envelope)
+	Peer(node api.NodeID) liveness.Peer
+	Send(node api.NodeID, e *wire.Envelope)
 }
 
 // Caller holds one lane's open calls. Those who make them bound how many there are.
@@ -62,14 +62,14 @@ func New(l *sched.Lane, node Node, proxyAbove int) *Caller {
 }
 
 // Call is shard.Env's Call, made for the shard `from`.
-func (r *Caller) Call(from, to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (r *Caller) Call(from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	c := r.newCall(from, to, req, timeout, done)
 	// Every call is hedged, since a follower that cannot serve it holds it until the election is over.
 	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Hedge: true, Routine: req.Priority() == wire.Routine}
 	r.router.Start(&c.Call, r.lane.Now())
 }
 
-func (r *Caller) newCall(from, to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) *call {
+func (r *Caller) newCall(from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) *call {
 	req.TimeoutMs = uint32(max(timeout.Milliseconds(), 1))
 	req.CatalogVersion = max(req.CatalogVersion, r.node.View().Version)
 	r.lastID++
@@ -80,7 +80,7 @@ func (r *Caller) newCall(from, to uint32, req *wire.Request, timeout time.Durati
 }
 
 // Receive takes an envelope that answers a call.
-func (r *Caller) Receive(from uint32, e *wire.Envelope) {
+func (r *Caller) Receive(from api.NodeID, e *wire.Envelope) {
 	answer := router.Answer{Node: cmp.Or(e.Origin, from)}
 	if e.Origin != 0 {
 		answer.Via = from
@@ -100,7 +100,7 @@ func (r *Caller) Receive(from uint32, e *wire.Envelope) {
 }
 
 // HealthChanged says that a node has gone down, or come back.
-func (r *Caller) HealthChanged(node uint32) { r.router.HealthChanged(node, r.lane.Now()) }
+func (r *Caller) HealthChanged(node api.NodeID) { r.router.HealthChanged(node, r.lane.Now()) }
 
 // Tick retries and expires calls. The lane sets no timer for them, so that what they send shares the frames of its ticks.
 func (r *Caller) Tick() {
@@ -147,7 +147,7 @@ func (c *call) finish(reply *wire.Reply) {
 // cluster is the router.Cluster of a lane.
 type cluster struct{ Node }
 
-func (c cluster) Health(node uint32) router.Health {
+func (c cluster) Health(node api.NodeID) router.Health {
 	switch peer := c.Peer(node); {
 	case peer.Down:
 		return router.Down

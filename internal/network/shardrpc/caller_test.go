@@ -24,8 +24,8 @@ type caller struct {
 	t     *testing.T
 	now   time.Duration
 	view  *topology.View
-	peers map[uint32]liveness.Peer
-	asked []uint32
+	peers map[api.NodeID]liveness.Peer
+	asked []api.NodeID
 	id    uint64 // of the last call
 	// last is the last envelope sent, and forwarded the last that had a next hop.
 	last, forwarded *wire.Envelope
@@ -34,19 +34,19 @@ type caller struct {
 
 func newCaller(t *testing.T) *caller {
 	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
-	c := &caller{t: t, peers: map[uint32]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
+	c := &caller{t: t, peers: map[api.NodeID]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
 	c.Caller = New(sched.NewLoop(c).NewLane(1, nil, nil), c, 3)
 	c.call()
 	c.hasAsked(1)
 	return c
 }
 
-func (c *caller) Now() time.Duration             { return c.now }
-func (c *caller) Wall() time.Time                { return time.Time{} }
-func (c *caller) View() *topology.View           { return c.view }
-func (c *caller) Peer(node uint32) liveness.Peer { return c.peers[node] }
+func (c *caller) Now() time.Duration                 { return c.now }
+func (c *caller) Wall() time.Time                    { return time.Time{} }
+func (c *caller) View() *topology.View               { return c.view }
+func (c *caller) Peer(node api.NodeID) liveness.Peer { return c.peers[node] }
 
-func (c *caller) Send(node uint32, e *wire.Envelope) {
+func (c *caller) Send(node api.NodeID, e *wire.Envelope) {
 	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
 	if e.NextHop != 0 {
 		c.forwarded = e
@@ -62,15 +62,15 @@ func (c *caller) tickAt(now time.Duration) {
 	c.Tick()
 }
 
-func (c *caller) repliedBy(node uint32, reply *wire.Reply) {
+func (c *caller) repliedBy(node api.NodeID, reply *wire.Reply) {
 	c.Receive(node, &wire.Envelope{Call: c.id, Body: &wire.Envelope_Reply{Reply: reply}})
 }
 
-func (c *caller) refusedBy(node, hint uint32) {
+func (c *caller) refusedBy(node, hint api.NodeID) {
 	c.repliedBy(node, &wire.Reply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: hint}})
 }
 
-func (c *caller) hasAsked(want ...uint32) {
+func (c *caller) hasAsked(want ...api.NodeID) {
 	c.t.Helper()
 	if !slices.Equal(c.asked, want) {
 		c.t.Fatalf("asked %v, want %v", c.asked, want)
@@ -96,7 +96,7 @@ func TestAFollowerThatAnswersIsNotTakenForTheLeader(t *testing.T) {
 
 func TestReplicasThatPointAtEachOtherAreNotChasedWithoutPause(t *testing.T) {
 	c := newCaller(t)
-	for node := uint32(1); len(c.asked) < 100; node = 3 - node {
+	for node := api.NodeID(1); len(c.asked) < 100; node = 3 - node {
 		before := len(c.asked)
 		if c.refusedBy(node, 3-node); len(c.asked) == before {
 			break

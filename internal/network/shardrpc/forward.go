@@ -18,12 +18,12 @@ const (
 )
 
 // withNextHop returns a copy of an envelope that its receiver is to pass on.
-func withNextHop(e *wire.Envelope, to uint32, batch bool) *wire.Envelope {
+func withNextHop(e *wire.Envelope, to api.NodeID, batch bool) *wire.Envelope {
 	return &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body, NextHop: to, Batch: batch}
 }
 
 // WayBack addresses the answer to a request that came from a node, and returns where to send it.
-func WayBack(from uint32, request, answer *wire.Envelope) uint32 {
+func WayBack(from api.NodeID, request, answer *wire.Envelope) api.NodeID {
 	if request.Origin == 0 {
 		return from
 	}
@@ -38,7 +38,7 @@ func WayBack(from uint32, request, answer *wire.Envelope) uint32 {
 type Forwarder struct{ held []*wire.Envelope }
 
 // Take takes an envelope that is for another node. It goes on at once, unless it may be batched. If too many are held, it is lost.
-func (f *Forwarder) Take(node Node, from uint32, e *wire.Envelope) {
+func (f *Forwarder) Take(node Node, from api.NodeID, e *wire.Envelope) {
 	next := withNextHop(e, e.NextHop, e.Batch)
 	next.Origin = from
 	if !e.Batch {
@@ -64,7 +64,7 @@ func passOn(node Node, e *wire.Envelope) {
 }
 
 // Forward passes on a client's try, which has no envelope yet, and so no origin but this lane.
-func (r *Caller) Forward(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (r *Caller) Forward(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	write := req.GetWrite()
 	switch {
 	case write != nil && (!write.Retry || len(write.RequestId) == 0):

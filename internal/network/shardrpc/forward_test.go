@@ -52,12 +52,12 @@ func TestAClientsTryIsForwardedOnceAndAnsweredOnce(t *testing.T) {
 	c := newCaller(t)
 	c.repliedBy(1, &wire.Reply{})
 	c.view = c.view.Apply(&api.Delta{Since: 1, Version: 2, Nodes: []*api.Node{{Id: 3}}})
-	forward := func(to uint32, retry bool) {
+	forward := func(to api.NodeID, retry bool) {
 		c.replies = nil
 		write := &wire.Request_Write{Write: &api.WriteRequest{RequestId: []byte("id"), Retry: retry}}
 		c.Forward(shard, &wire.Request{NextHop: to, Op: write}, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
 	}
-	expect := func(code api.Error_Code, asked ...uint32) {
+	expect := func(code api.Error_Code, asked ...api.NodeID) {
 		t.Helper()
 		c.hasAsked(asked...)
 		if len(c.replies) != 1 || c.replies[0].Error.GetCode() != code {

@@ -15,7 +15,7 @@ const proxyOfLeader = 5
 func newLargeCaller(t *testing.T) *caller {
 	c, more := newCaller(t), &api.Delta{Since: 1, Version: 2}
 	c.repliedBy(1, &wire.Reply{})
-	for id := range uint32(6) {
+	for id := range api.NodeID(6) {
 		more.Nodes = append(more.Nodes, &api.Node{Id: id + 1, State: api.Node_ACTIVE})
 	}
 	c.view = c.view.Apply(more)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -22,7 +23,7 @@ const checkWithin = 25 * time.Millisecond
 
 // check is a call's progress with that.
 type check struct {
-	leader     uint32
+	leader     api.NodeID
 	dueAt      time.Duration
 	answers    []*wire.ReadIndex
 	leadership *wire.Leadership
@@ -31,7 +32,7 @@ type check struct {
 
 // askFollowers asks a shard's followers for their terms, if they are neighbours. In a
 // large cluster they seldom are, and a link to each would cost more than it saves.
-func (c *call) askFollowers(leader uint32) {
+func (c *call) askFollowers(leader api.NodeID) {
 	r, shard := c.caller, c.envelope.ToShard
 	members, alive := r.node.View().Shard(shard).GetMembers(), 0
 	for _, m := range members {
@@ -60,7 +61,7 @@ func (c *call) followerAnswered(answer *wire.ReadIndex) {
 }
 
 // leaderAnswered takes a leader's unconfirmed reply.
-func (c *call) leaderAnswered(from uint32, leadership *wire.Leadership, reply *wire.Reply) {
+func (c *call) leaderAnswered(from api.NodeID, leadership *wire.Leadership, reply *wire.Reply) {
 	if c.check != nil && from == c.check.leader {
 		c.check.leadership, c.check.reply = leadership, reply
 		c.weigh()

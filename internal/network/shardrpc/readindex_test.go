@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -15,7 +16,7 @@ func newReader(t *testing.T) *caller {
 	c := newCaller(t)
 	c.repliedBy(1, &wire.Reply{})
 	c.replies = nil
-	for node := range uint32(3) {
+	for node := range api.NodeID(3) {
 		c.peers[node+1] = liveness.Peer{Watched: true}
 	}
 	c.read()
@@ -28,11 +29,11 @@ func (c *caller) read() {
 	c.Call(0, shard, read, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
 }
 
-func (c *caller) answeredBy(node uint32, followers ...uint64) {
+func (c *caller) answeredBy(node api.NodeID, followers ...api.ReplicaID) {
 	c.Receive(node, &wire.Envelope{Call: c.id, Leadership: &wire.Leadership{Term: term, Followers: followers}, Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}})
 }
 
-func (c *caller) followerSays(replica, current uint64) {
+func (c *caller) followerSays(replica api.ReplicaID, current api.Term) {
 	c.Receive(2, &wire.Envelope{Call: c.id, Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{From: replica, Ack: true, Current: current}}})
 }
 

@@ -15,7 +15,7 @@ const maxQueuedBytes = 32 << 20
 // peer is all that is known of one other node.
 type peer struct {
 	t  *Transport
-	id uint32
+	id api.NodeID
 
 	outbox    *outbox.Queue
 	unflushed atomic.Bool
@@ -45,7 +45,7 @@ type sighting struct {
 	listed string
 }
 
-func newPeer(t *Transport, id uint32) *peer {
+func newPeer(t *Transport, id api.NodeID) *peer {
 	return &peer{t: t, id: id, outbox: outbox.New(), seenUp: make(chan struct{}, 1)}
 }
 

@@ -30,10 +30,10 @@ import (
 type Host interface {
 	View() *topology.View
 	// Receive keeps the frame. It must not block.
-	Receive(from uint32, frame []byte) error
-	Disconnected(node uint32)
+	Receive(from api.NodeID, frame []byte) error
+	Disconnected(node api.NodeID)
 	// Met is told of a node of this cluster that the view does not list.
-	Met(node uint32)
+	Met(node api.NodeID)
 }
 
 // Transport is one node's end of all its connections.
@@ -94,7 +94,7 @@ func (t *Transport) Close() {
 }
 
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
-func (t *Transport) Send(to uint32, frame []byte) { t.peer(to).send(frame) }
+func (t *Transport) Send(to api.NodeID, frame []byte) { t.peer(to).send(frame) }
 
 // Flush sends what is queued, and never blocks.
 func (t *Transport) Flush() {
@@ -135,7 +135,7 @@ func (t *Transport) Learn(other *wire.Identity) bool {
 }
 
 // Unreachable returns the listed nodes whose last dial failed.
-func (t *Transport) Unreachable() (nodes []uint32) {
+func (t *Transport) Unreachable() (nodes []api.NodeID) {
 	for _, p := range t.peers.Range {
 		if p := p.(*peer); p.unreachable.Load() && p.listed() != nil {
 			nodes = append(nodes, p.id)
@@ -156,9 +156,9 @@ func (t *Transport) noteConflict(other *wire.Identity) {
 }
 
 // Locate returns a node with the best address known for it, or nil.
-func (t *Transport) Locate(node uint32) *api.Node { return t.peer(node).locate() }
+func (t *Transport) Locate(node api.NodeID) *api.Node { return t.peer(node).locate() }
 
-func (t *Transport) peer(id uint32) *peer {
+func (t *Transport) peer(id api.NodeID) *peer {
 	p, ok := t.peers.Load(id)
 	if !ok {
 		p, _ = t.peers.LoadOrStore(id, newPeer(t, id))

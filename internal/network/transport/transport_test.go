@@ -37,12 +37,12 @@ type end struct {
 	received     []uint64
 }
 
-func (e *end) View() *topology.View { return e.view.Load() }
-func (e *end) Disconnected(uint32)  { e.disconnected.Add(1) }
+func (e *end) View() *topology.View    { return e.view.Load() }
+func (e *end) Disconnected(api.NodeID) { e.disconnected.Add(1) }
 
-func (e *end) Met(uint32) {}
+func (e *end) Met(api.NodeID) {}
 
-func (e *end) Receive(_ uint32, frame []byte) error {
+func (e *end) Receive(_ api.NodeID, frame []byte) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for number := range slices.Chunk(frame, 8) {

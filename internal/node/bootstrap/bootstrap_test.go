@@ -68,7 +68,7 @@ func TestWhatABlankNodeDoes(t *testing.T) {
 	}
 }
 
-func viewOf(cluster uint64, nodes, tables uint32, provisional bool) *topology.View {
+func viewOf(cluster uint64, nodes api.NodeID, tables api.TableID, provisional bool) *topology.View {
 	d := &api.Delta{Cluster: cluster, Version: 1, Shards: []*api.Shard{{Id: api.CatalogShard, Provisional: provisional}}}
 	for id := range nodes {
 		d.Nodes = append(d.Nodes, &api.Node{Id: id + 1})

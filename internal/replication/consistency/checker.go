@@ -29,17 +29,17 @@ type Leader interface {
 	Applied() *wire.Applied
 	// Voters leaves out any that were given up.
 	Voters() []*api.Member
-	CaughtUp(replica uint64) bool
+	CaughtUp(replica api.ReplicaID) bool
 	// CanHash is false of a replica that is down, or is being sent a snapshot.
-	CanHash(replica uint64) bool
+	CanHash(replica api.ReplicaID) bool
 	ProposeCheck(command *wire.CheckCommand, applied func())
-	AskChecksum(node uint32, index uint64)
+	AskChecksum(node api.NodeID, index uint64)
 }
 
 // Checker runs the checks of one leader's term.
 type Checker struct {
 	site   *Site
-	shard  uint32
+	shard  api.ShardID
 	leader Leader
 	open   *comparison
 	// Operators' requests, which the replica bounds.
@@ -62,7 +62,7 @@ type comparison struct {
 }
 
 // NewChecker makes the checker of a term that has just begun.
-func NewChecker(site *Site, shard uint32, leader Leader) *Checker {
+func NewChecker(site *Site, shard api.ShardID, leader Leader) *Checker {
 	return &Checker{site: site, shard: shard, leader: leader, notBefore: site.Lane.Now() + site.delay(), spanBytes: minSpanBytes}
 }
 

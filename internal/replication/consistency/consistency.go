@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
@@ -56,15 +57,15 @@ type Site struct {
 	Counters *Counters
 
 	// Routine checks take turns in the order of the shards, so that none keeps the others waiting.
-	lastShard uint32
+	lastShard api.ShardID
 	freeAt    time.Duration
 }
 
 // isTurnOf lets the shards up to the last one go again only once those after it have had a tick.
-func (s *Site) isTurnOf(id uint32, now time.Duration) bool {
+func (s *Site) isTurnOf(id api.ShardID, now time.Duration) bool {
 	return now >= s.freeAt && (id > s.lastShard || now >= s.freeAt+2*shard.TickInterval)
 }
 
-func (s *Site) keepTurn(id uint32, now time.Duration) {
+func (s *Site) keepTurn(id api.ShardID, now time.Duration) {
 	s.lastShard, s.freeAt = id, now+shard.TickInterval+s.rest()
 }

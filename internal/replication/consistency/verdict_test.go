@@ -13,7 +13,7 @@ func judged(voters int, letters string) *wire.CheckVerdict {
 	var members []*api.Member
 	var sums []memberSum
 	for i, letter := range letters {
-		members = append(members, &api.Member{Replica: uint64(i + 1), Node: uint32(i + 1)})
+		members = append(members, &api.Member{Replica: api.ReplicaID(i + 1), Node: api.NodeID(i + 1)})
 		if letter != '-' {
 			sums = append(sums, memberSum{members[i], &wire.Checksum{Sum: uint64(letter)}})
 		}
@@ -25,19 +25,19 @@ func TestOnlyAMajorityOfVotersHasAReplicaRebuilt(t *testing.T) {
 	for _, c := range []struct {
 		voters     int
 		sums       string
-		rebuild    []uint64
+		rebuild    []api.ReplicaID
 		noMajority bool
 	}{
 		{3, "aaa", nil, false},
 		{3, "aa-", nil, false},
 		{3, "---", nil, false},
-		{3, "baa", []uint64{1}, false},
+		{3, "baa", []api.ReplicaID{1}, false},
 		{3, "abc", nil, true},
 		{3, "ab-", nil, true},
-		{3, "aaab", []uint64{4}, false},
+		{3, "aaab", []api.ReplicaID{4}, false},
 		{3, "ab-b", nil, true},
 		{4, "aabb", nil, true},
-		{5, "abaca", []uint64{2, 4}, false},
+		{5, "abaca", []api.ReplicaID{2, 4}, false},
 		{5, "aab--", nil, true},
 	} {
 		if v := judged(c.voters, c.sums); !slices.Equal(v.Rebuild, c.rebuild) || v.Result.NoMajority != c.noMajority {

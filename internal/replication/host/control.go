@@ -93,8 +93,8 @@ func (c *control) start() {
 	c.SetView(cfg.View)
 	c.ViewSaved(cfg.View)
 	c.agent = cfg.Agent(c)
-	c.serve = func(_ uint32, req *shard.Request) { c.agent.Serve(req) }
-	c.other = func(from uint32, e *wire.Envelope) {
+	c.serve = func(_ api.ShardID, req *shard.Request) { c.agent.Serve(req) }
+	c.other = func(from api.NodeID, e *wire.Envelope) {
 		if heartbeat := e.GetHeartbeat(); heartbeat != nil {
 			c.monitor.Heard(from, heartbeat, c.Now())
 		}
@@ -144,7 +144,7 @@ func (c *control) After(d time.Duration, f func()) { c.lane.After(d, f) }
 func (c *control) Offload(work, done func())       { c.lane.Offload(work, done) }
 func (c *control) Reports() ([]*wire.Report, int)  { return c.host.Reports() }
 
-func (c *control) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (c *control) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	c.caller.Call(0, to, req, timeout, done)
 }
 
@@ -154,7 +154,7 @@ func (c *control) Tell(to shard.Address, req *wire.Request) {
 
 func (c *control) SetView(view *topology.View) {
 	self := c.host.cfg.Node
-	var partners []uint32
+	var partners []api.NodeID
 	for _, s := range view.Shards() {
 		if slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == self }) {
 			for _, m := range s.Members {
@@ -194,11 +194,11 @@ func (c *control) ViewSaved(view *topology.View) {
 // events carries out what the liveness monitor decides.
 type events struct{ *control }
 
-func (e events) Send(node uint32, heartbeat *wire.PeerHeartbeat) {
+func (e events) Send(node api.NodeID, heartbeat *wire.PeerHeartbeat) {
 	e.control.Send(node, &wire.Envelope{Body: &wire.Envelope_Heartbeat{Heartbeat: heartbeat}})
 }
 
-func (e events) Changed(node uint32, peer liveness.Peer) {
+func (e events) Changed(node api.NodeID, peer liveness.Peer) {
 	if e.setPeer(node, peer) {
 		e.Log().Info("a peer is down", "node", node)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
@@ -26,20 +27,20 @@ type endpoint struct {
 	lane   *sched.Lane
 	caller *shardrpc.Caller
 	view   *topology.View
-	peers  map[uint32]liveness.Peer
+	peers  map[api.NodeID]liveness.Peer
 
 	// serve takes requests, and other takes what is neither request nor reply.
-	serve func(shard uint32, req *shard.Request)
-	other func(from uint32, e *wire.Envelope)
+	serve func(shard api.ShardID, req *shard.Request)
+	other func(from api.NodeID, e *wire.Envelope)
 
-	batches map[uint32]*batch
+	batches map[api.NodeID]*batch
 	filled  []*batch
 	local   []*wire.Envelope
 }
 
 // batch is the frame that a turn is filling for one node.
 type batch struct {
-	node  uint32
+	node  api.NodeID
 	frame []byte
 	// borrowed, unless nil, is the buffer that frame is in.
 	borrowed *[]byte
@@ -67,7 +68,7 @@ func (d *batch) reset() {
 }
 
 func newEndpoint(h *Host, owner sched.Owner) *endpoint {
-	p := &endpoint{host: h, view: h.cfg.View, peers: map[uint32]liveness.Peer{}, batches: map[uint32]*batch{}}
+	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}}
 	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
 	p.caller = shardrpc.New(p.lane, p, cmp.Or(h.cfg.ProxyAbove, shardrpc.DefaultProxyAbove))
 	h.endpoints = append(h.endpoints, p)
@@ -76,14 +77,14 @@ func newEndpoint(h *Host, owner sched.Owner) *endpoint {
 
 func (p *endpoint) View() *topology.View { return p.view }
 
-func (p *endpoint) Peer(node uint32) liveness.Peer {
+func (p *endpoint) Peer(node api.NodeID) liveness.Peer {
 	if node == p.host.cfg.Node {
 		return liveness.Peer{Watched: true, Disk: p.host.cfg.Disk().GetState()}
 	}
 	return p.peers[node]
 }
 
-func (p *endpoint) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
+func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) {
 	changed := peer.Down != p.peers[node].Down
 	p.peers[node] = peer
 	if !peer.Watched {
@@ -96,7 +97,7 @@ func (p *endpoint) setPeer(node uint32, peer liveness.Peer) (wentDown bool) {
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *endpoint) Send(node uint32, e *wire.Envelope) {
+func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
@@ -139,7 +140,7 @@ func (p *endpoint) flush() {
 
 func (p *endpoint) takes(e *wire.Envelope) bool { return p.host.endpointOf(e) == p }
 
-func (p *endpoint) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bool) {
+func (p *endpoint) receiveAll(from api.NodeID, envelopes []*wire.Envelope, urgent bool) {
 	for _, e := range envelopes {
 		if p.takes(e) && isUrgent(e) == urgent {
 			p.receive(from, e)
@@ -150,7 +151,7 @@ func (p *endpoint) receiveAll(from uint32, envelopes []*wire.Envelope, urgent bo
 	}
 }
 
-func (p *endpoint) receive(from uint32, e *wire.Envelope) {
+func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {
 	switch {
 	case e.NextHop != 0:
 		p.host.control.forwarder.Take(p, from, e)
@@ -163,7 +164,7 @@ func (p *endpoint) receive(from uint32, e *wire.Envelope) {
 	}
 }
 
-func (p *endpoint) take(from uint32, e *wire.Envelope) {
+func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 	var req *shard.Request
 	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: cmp.Or(e.Origin, from), Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
 		if e.Call == 0 {

@@ -46,12 +46,12 @@ import (
 type Network interface {
 	// Send copies the frame and never blocks. Frames to one node may be lost,
 	// or joined, but keep their order.
-	Send(to uint32, frame []byte)
+	Send(to api.NodeID, frame []byte)
 }
 
 // Config is what a host is made of.
 type Config struct {
-	Node uint32
+	Node api.NodeID
 	// Run is random, and new at each start.
 	Run uint64
 	// Address is where the node listens.
@@ -96,7 +96,7 @@ type Config struct {
 	// Postpone, if set, is the sched.Loop's.
 	Postpone func() bool
 	// Applying, if set, sees each entry before it is applied.
-	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
+	Applying func(shard api.ShardID, replica api.ReplicaID, e *raftpb.Entry)
 	// ProxyAbove may be lowered, to have a cluster of few nodes use batching proxies.
 	ProxyAbove int
 }
@@ -163,7 +163,7 @@ func (h *Host) recover() {
 			logs = append(logs, log)
 		}
 	}
-	replica.Recover(logs, h.cfg.View, func(shard uint32) *replica.Set { return h.workerOf(shard).replicas })
+	replica.Recover(logs, h.cfg.View, func(shard api.ShardID) *replica.Set { return h.workerOf(shard).replicas })
 	for _, w := range h.workers {
 		w.status.Store(&status{damaged: w.replicas.Damaged()})
 	}
@@ -204,17 +204,17 @@ func (h *Host) close() {
 func (h *Host) Step() (worked bool, next time.Duration) { return h.loop.Step() }
 
 // Call sends a request to a shard's leader, wherever it is. Done must not block.
-func (h *Host) Call(id uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (h *Host) Call(id api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	h.control.lane.Post(func() { h.control.Call(id, req, timeout, done) })
 }
 
 // Disconnected says that the link to a node broke, or could not be made.
-func (h *Host) Disconnected(node uint32) {
+func (h *Host) Disconnected(node api.NodeID) {
 	h.control.lane.Post(func() { h.control.monitor.Disconnected(node, h.cfg.Clock.Now()) })
 }
 
 // Met says that a node which the view does not list can be reached.
-func (h *Host) Met(node uint32) { h.control.lane.Post(func() { h.control.agent.Met(node) }) }
+func (h *Host) Met(node api.NodeID) { h.control.lane.Post(func() { h.control.agent.Met(node) }) }
 
 // GiveUp passes an operator's word on to this node's replica of the catalog.
 func (h *Host) GiveUp(lost *wire.Lost) {
@@ -223,7 +223,7 @@ func (h *Host) GiveUp(lost *wire.Lost) {
 }
 
 // Rebuild makes this node's replica of a shard give up its state, and take a snapshot from the others.
-func (h *Host) Rebuild(shard uint32, reason string) {
+func (h *Host) Rebuild(shard api.ShardID, reason string) {
 	w := h.workerOf(shard)
 	w.lane.Post(func() { w.replicas.Rebuild(shard, reason) })
 }

@@ -38,7 +38,7 @@ type idle struct{ shard.Machine }
 func (idle) State() []byte                   { return nil }
 func (idle) Read(shard.Replica) shard.Reader { return shard.NoReader{} }
 func (idle) Serve(*shard.Request)            {}
-func (idle) Met(uint32)                      {}
+func (idle) Met(api.NodeID)                  {}
 func (idle) Tick()                           {}
 
 func newSite(t *testing.T) *site {
@@ -48,7 +48,7 @@ func newSite(t *testing.T) *site {
 	s.cfg = Config{
 		Node: 1, View: new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}}),
 		Network: s, Clock: s, Log: slog.New(slog.DiscardHandler),
-		Open:    func(uint32, api.Shard_Kind, kv.Space, []byte) shard.Machine { return idle{} },
+		Open:    func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return idle{} },
 		Agent:   func(shard.AgentEnv) shard.Agent { return idle{} },
 		Offload: func(work func()) { work() },
 		Fatal:   func(err error) { panic(err) },
@@ -60,7 +60,7 @@ func newSite(t *testing.T) *site {
 func (s *site) Now() time.Duration { return s.now }
 func (s *site) Wall() time.Time    { return time.Unix(0, int64(s.now)) }
 
-func (s *site) Send(_ uint32, data []byte) {
+func (s *site) Send(_ api.NodeID, data []byte) {
 	var frame wire.Frame
 	s.check(frame.UnmarshalVTUnsafe(data))
 	s.sent = append(s.sent, frame.Envelopes...)
@@ -96,15 +96,15 @@ func (s *site) settle() {
 	}
 }
 
-func (s *site) hears(from uint32, e *wire.Envelope) {
+func (s *site) hears(from api.NodeID, e *wire.Envelope) {
 	e.ToShard, e.FromShard = ownShard, ownShard
 	s.check(s.Receive(from, appendEnvelope(nil, e, e.SizeVT())))
 }
 
 // shows checks the term that a replica shows with no lane's help, where 0 is none.
-func (s *site) shows(replica, want uint64) {
+func (s *site) shows(replica api.ReplicaID, want api.Term) {
 	s.t.Helper()
-	before, got := len(s.sent), uint64(0)
+	before, got := len(s.sent), api.Term(0)
 	s.hears(3, &wire.Envelope{Call: 9, Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{To: replica}}})
 	for _, e := range s.sent[before:] {
 		if answer := e.GetReadIndex(); e.Call == 9 && answer.GetAck() && answer.From == replica {
@@ -141,10 +141,10 @@ func TestARestartedReplicaShowsNoTermUntilAllOthersHaveToldItTheirs(t *testing.T
 	s.now += shard.TickInterval
 	s.settle()
 	asked := s.sent[slices.IndexFunc(s.sent, func(e *wire.Envelope) bool { return e.GetRejoinQuery() != nil })]
-	for i, term := range []uint64{1, 5} {
+	for i, term := range []api.Term{1, 5} {
 		s.shows(1, 0)
-		from := uint32(i + 2)
-		answer := &wire.RejoinAnswer{From: uint64(from), To: 1, Vector: asked.GetRejoinQuery().Vector, Term: term}
+		from := api.NodeID(i + 2)
+		answer := &wire.RejoinAnswer{From: api.ReplicaID(from), To: 1, Vector: asked.GetRejoinQuery().Vector, Term: term}
 		s.hears(from, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}})
 		s.turns()
 	}
@@ -174,7 +174,7 @@ func TestAMarkerVouchesOnlyForTheLatestLog(t *testing.T) {
 func TestANodeShowsNoTermForAReplicaThatItDoesNotHave(t *testing.T) {
 	s := newSite(t)
 	s.shows(2, 0)
-	without := s.View().Apply(&api.Delta{Since: 1, Version: 2, RemovedShards: []uint32{ownShard}})
+	without := s.View().Apply(&api.Delta{Since: 1, Version: 2, RemovedShards: []api.ShardID{ownShard}})
 	s.control.SetView(without)
 	s.control.ViewSaved(without)
 	s.settle()

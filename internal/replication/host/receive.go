@@ -27,7 +27,7 @@ const (
 
 // Submit gives a client's request to this node's replica of a shard. Respond is
 // called once, and must not block. Cancelled, unless nil, reports whether the client has gone.
-func (h *Host) Submit(id uint32, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
+func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	w := h.workerOf(id)
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
@@ -70,7 +70,7 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 }
 
 // Receive takes a frame from a peer, and keeps it.
-func (h *Host) Receive(from uint32, data []byte) error {
+func (h *Host) Receive(from api.NodeID, data []byte) error {
 	var frame wire.Frame
 	if err := frame.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("frame from node %d: %w", from, err)
@@ -85,7 +85,7 @@ func (h *Host) Receive(from uint32, data []byte) error {
 }
 
 // distribute posts envelopes to their lanes, at most two posts for each lane.
-func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
+func (h *Host) distribute(from api.NodeID, envelopes []*wire.Envelope) {
 	left := h.answerRounds(from, envelopes)
 	for _, p := range h.endpoints {
 		urgent, plain := false, false
@@ -108,7 +108,7 @@ func (h *Host) distribute(from uint32, envelopes []*wire.Envelope) {
 }
 
 // answerRounds returns the envelopes that are left, with the answers among them if they are for this node.
-func (h *Host) answerRounds(from uint32, envelopes []*wire.Envelope) []*wire.Envelope {
+func (h *Host) answerRounds(from api.NodeID, envelopes []*wire.Envelope) []*wire.Envelope {
 	frame := bufpool.Pool.Get(answerBytes)
 	defer bufpool.Pool.Put(frame)
 	answers := (*frame)[:0]
@@ -138,8 +138,8 @@ func isUrgent(e *wire.Envelope) bool {
 }
 
 // workerOf hashes the id, since placement deals out consecutive ids in rounds.
-func (h *Host) workerOf(id uint32) *worker {
-	return h.workers[uint64(id*0x9E3779B1)*uint64(len(h.workers))>>32]
+func (h *Host) workerOf(id api.ShardID) *worker {
+	return h.workers[uint64(uint32(id)*0x9E3779B1)*uint64(len(h.workers))>>32]
 }
 
 func (h *Host) endpointOf(e *wire.Envelope) *endpoint {

@@ -17,7 +17,7 @@ var (
 
 func TestAnAnsweredRequestIsNoLongerOpen(t *testing.T) {
 	s, answered := newSite(t), 0
-	for _, id := range []uint32{ownShard, ownShard + 1} {
+	for _, id := range []api.ShardID{ownShard, ownShard + 1} {
 		s.Submit(id, lookup, nil, func(*wire.Reply) { answered++ })
 	}
 	s.now += defaultTimeout

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync/atomic"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
@@ -82,9 +83,9 @@ func (w *worker) viewSaved(view *topology.View) {
 	w.replicas.Fill(w.owns) // A new replica may have waited for an old one of its shard to go.
 }
 
-func (w *worker) owns(shard uint32) bool { return w.host.workerOf(shard) == w }
+func (w *worker) owns(shard api.ShardID) bool { return w.host.workerOf(shard) == w }
 
-func (w *worker) peerChanged(node uint32, peer liveness.Peer) {
+func (w *worker) peerChanged(node api.NodeID, peer liveness.Peer) {
 	if w.setPeer(node, peer) {
 		w.replicas.PeerDown(node)
 	}

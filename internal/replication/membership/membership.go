@@ -15,17 +15,17 @@ import (
 
 // Health is what a leader knows of its shard's replicas.
 type Health interface {
-	CaughtUp(replica uint64) bool
+	CaughtUp(replica api.ReplicaID) bool
 	// GivenUp replicas no longer count as voters.
-	GivenUp(replica uint64) bool
+	GivenUp(replica api.ReplicaID) bool
 	// WantsToLead is false of a node that is about to stop.
-	WantsToLead(node uint32) bool
+	WantsToLead(node api.NodeID) bool
 }
 
 // Facts are what a leader decides by.
 type Facts struct {
-	Shard  uint32
-	Leader uint64
+	Shard  api.ShardID
+	Leader api.ReplicaID
 	// Group is the shard's members by its log, and Plan by the leader's copy of the catalog, which may lack it.
 	Group *wire.Group
 	Plan  *api.Shard
@@ -115,7 +115,7 @@ func (f Facts) Successor() (best *api.Member) {
 }
 
 // Progress returns the leaving replicas that are out of the group for good, and whether the whole plan is carried out.
-func (f Facts) Progress() (removed []uint64, settled bool) {
+func (f Facts) Progress() (removed []api.ReplicaID, settled bool) {
 	if !f.PlanIsCurrent() {
 		return nil, false
 	}
@@ -155,7 +155,7 @@ func without(members []*api.Member, gone *api.Member) (rest []*api.Member) {
 }
 
 // Find returns the member that is a replica, or nil.
-func Find(members []*api.Member, replica uint64) *api.Member {
+func Find(members []*api.Member, replica api.ReplicaID) *api.Member {
 	for _, m := range members {
 		if m.Replica == replica {
 			return m

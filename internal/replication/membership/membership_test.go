@@ -15,13 +15,13 @@ import (
 // health lists the exceptions. In these scripts replica N is on node N.
 type health struct{ behind, givenUp, stopping []int }
 
-func (h health) CaughtUp(id uint64) bool      { return !slices.Contains(h.behind, int(id)) }
-func (h health) GivenUp(id uint64) bool       { return slices.Contains(h.givenUp, int(id)) }
-func (h health) WantsToLead(node uint32) bool { return !slices.Contains(h.stopping, int(node)) }
+func (h health) CaughtUp(id api.ReplicaID) bool   { return !slices.Contains(h.behind, int(id)) }
+func (h health) GivenUp(id api.ReplicaID) bool    { return slices.Contains(h.givenUp, int(id)) }
+func (h health) WantsToLead(node api.NodeID) bool { return !slices.Contains(h.stopping, int(node)) }
 
 func members(ids, leaving []int) (all []*api.Member) {
 	for _, id := range ids {
-		all = append(all, &api.Member{Replica: uint64(id), Node: uint32(id), Leaving: slices.Contains(leaving, id)})
+		all = append(all, &api.Member{Replica: api.ReplicaID(id), Node: api.NodeID(id), Leaving: slices.Contains(leaving, id)})
 	}
 	return all
 }

@@ -12,21 +12,21 @@ import (
 type recovery struct {
 	Start
 	// answers holds those that count, by replica.
-	answers map[uint64]*wire.RejoinAnswer
+	answers map[api.ReplicaID]*wire.RejoinAnswer
 	// damaged lists the replicas whose answers did not count, because both they and this one are damaged.
-	damaged []uint64
+	damaged []api.ReplicaID
 	// furthest is the end of the most up-to-date log that any answer has shown.
 	furthest Position
 	// group is the newest that any answer has shown.
 	group *wire.Group
 	// changes holds the unapplied changes of the group, by the replica that last reported them.
-	changes map[uint64]Changes
+	changes map[api.ReplicaID]Changes
 }
 
 // Changes are the changes of a group that are logged, and not yet applied. Others may have applied them.
 type Changes struct {
 	Promoted []*wire.GroupChange
-	Removed  []uint64
+	Removed  []api.ReplicaID
 }
 
 // Facts are what the replica knows at one moment, besides its answers.
@@ -37,7 +37,7 @@ type Facts struct {
 	// Plan is the shard in its node's copy of the catalog, or nil.
 	Plan *api.Shard
 	// Down reports whether a node seems to be down. It decides only how long to wait.
-	Down func(node uint32) bool
+	Down func(node api.NodeID) bool
 }
 
 func reported(a *wire.RejoinAnswer) Position { return Position{a.LastTerm, a.LastIndex} }
@@ -96,7 +96,7 @@ func (s *State) ToAsk(f Facts) []*api.Member {
 // ListedBy returns a version of the catalog that lists a replica, or 0. A node that knows only an older one answers in the
 // replica's place. Such an answer fences nobody, so it is not invited from a mere learner, which may be made and promoted later.
 // A node that lacks a voter has forgotten it, and so this disk is the sound one.
-func (s *State) ListedBy(f Facts, replica uint64) (placementVersion uint64) {
+func (s *State) ListedBy(f Facts, replica api.ReplicaID) (placementVersion uint64) {
 	group := s.NewestGroup(f)
 	if contains(group.Voters, replica) || group.Removed.GetReplica() == replica || s.promotionLogged(replica) {
 		return group.PlacementVersion
@@ -104,7 +104,7 @@ func (s *State) ListedBy(f Facts, replica uint64) (placementVersion uint64) {
 	return 0
 }
 
-func (s *State) promotionLogged(replica uint64) bool {
+func (s *State) promotionLogged(replica api.ReplicaID) bool {
 	for _, c := range s.recovery.changes {
 		if slices.ContainsFunc(c.Promoted, func(p *wire.GroupChange) bool { return p.Member.Replica == replica }) {
 			return true
@@ -123,7 +123,7 @@ func (s *State) NewestGroup(f Facts) *wire.Group {
 
 // Advance moves on as far as the facts allow. If that ends the phase Recovering, it returns the
 // term that the replica must be in, at least, and cast no new vote in. Otherwise it returns 0.
-func (s *State) Advance(f Facts) (term uint64) {
+func (s *State) Advance(f Facts) (term api.Term) {
 	if s.phase == Recovering && len(s.unanswered(f)) == 0 && !s.lostTheOnlyCopy(f) && !s.nobodyHas(s.recovery.FormerCommit, f) {
 		s.phase, term = CatchingUp, 1
 		for _, a := range s.recovery.answers {
@@ -135,7 +135,7 @@ func (s *State) Advance(f Facts) (term uint64) {
 	}
 	// Nobody can be brought up to the log of a replica that has left and deleted itself.
 	voters := s.voters(f)
-	maps.DeleteFunc(s.recovery.answers, func(from uint64, _ *wire.RejoinAnswer) bool { return !contains(voters, from) })
+	maps.DeleteFunc(s.recovery.answers, func(from api.ReplicaID, _ *wire.RejoinAnswer) bool { return !contains(voters, from) })
 	if s.MayVoteFor(f.Last) {
 		s.phase, s.recovery = Normal, nil
 	}
@@ -290,6 +290,6 @@ func (s *State) union(to []*api.Member, members ...*api.Member) []*api.Member {
 	return to
 }
 
-func contains(members []*api.Member, replica uint64) bool {
+func contains(members []*api.Member, replica api.ReplicaID) bool {
 	return slices.ContainsFunc(members, func(m *api.Member) bool { return m.Replica == replica })
 }

@@ -27,6 +27,7 @@
 package rejoin
 
 import (
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -49,7 +50,10 @@ func (p Phase) String() string {
 }
 
 // Position is a place in a Raft log.
-type Position struct{ Term, Index uint64 }
+type Position struct {
+	Term  api.Term
+	Index uint64
+}
 
 // Before reports whether a log that ends at p is less up to date than one that ends at q.
 func (p Position) Before(q Position) bool {
@@ -58,7 +62,7 @@ func (p Position) Before(q Position) bool {
 
 // State is one replica's part in the rule.
 type State struct {
-	self   uint64
+	self   api.ReplicaID
 	phase  Phase
 	vector vector
 	hash   uint64
@@ -67,7 +71,7 @@ type State struct {
 }
 
 // Resume returns the state of a replica that is known to have forgotten nothing.
-func Resume(self uint64, stored []*wire.Incarnation) *State {
+func Resume(self api.ReplicaID, stored []*wire.Incarnation) *State {
 	s := &State{self: self, phase: Normal}
 	s.setVector(stored)
 	if s.IsGivenUp(self) {
@@ -98,7 +102,7 @@ func (s *State) Recover(start Start) {
 		return
 	}
 	s.phase = Recovering
-	s.recovery = &recovery{Start: start, answers: map[uint64]*wire.RejoinAnswer{}, changes: map[uint64]Changes{s.self: start.Changes}}
+	s.recovery = &recovery{Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes}}
 	s.outbid(s.vector.of(s.self))
 }
 
@@ -122,10 +126,12 @@ func (s *State) Vector() []*wire.Incarnation { return s.vector }
 func (s *State) Hash() uint64 { return s.hash }
 
 // Latest returns the latest incarnation of a replica, or nil if it has had only one.
-func (s *State) Latest(replica uint64) *wire.Incarnation { return s.vector.of(replica) }
+func (s *State) Latest(replica api.ReplicaID) *wire.Incarnation { return s.vector.of(replica) }
 
 // IsGivenUp reports whether an operator has declared a replica lost.
-func (s *State) IsGivenUp(replica uint64) bool { return s.vector.of(replica).GetNumber() == givenUp }
+func (s *State) IsGivenUp(replica api.ReplicaID) bool {
+	return s.vector.of(replica).GetNumber() == givenUp
+}
 
 // CountGivenUp returns how many of the shard's replicas have ever been given up.
 func (s *State) CountGivenUp() (count uint64) {
@@ -139,7 +145,7 @@ func (s *State) CountGivenUp() (count uint64) {
 
 // Merge takes in another replica's vector, and returns the replicas of which it had a later incarnation.
 // The caller must forget what their earlier incarnations have said, unless that has already counted.
-func (s *State) Merge(from uint64, theirs []*wire.Incarnation) (fenced []uint64) {
+func (s *State) Merge(from api.ReplicaID, theirs []*wire.Incarnation) (fenced []api.ReplicaID) {
 	if s.IsGivenUp(from) {
 		return nil // Two sides of a partition that were each given up would otherwise end each other.
 	}
@@ -153,7 +159,7 @@ func (s *State) Merge(from uint64, theirs []*wire.Incarnation) (fenced []uint64)
 
 // GiveUp carries out an operator's word that a replica is lost, and reports whether that is news. The version
 // is that of the shard in the catalog. Whoever goes without the replica's answer must know at least that one.
-func (s *State) GiveUp(replica, placementVersion uint64) bool {
+func (s *State) GiveUp(replica api.ReplicaID, placementVersion uint64) bool {
 	return !s.IsGivenUp(replica) && s.learn(&wire.Incarnation{Replica: replica, Number: givenUp, Nonce: placementVersion})
 }
 
@@ -190,7 +196,7 @@ func (s *State) learn(i *wire.Incarnation) (news bool) {
 // forgetAnswerOf drops the answer of an incarnation that has been fenced. It may have come from a
 // hung process that knew nothing of recent times. Once the answers have been acted on they stay, as
 // the recovery target, unless nobody can ever be brought up to it.
-func (s *State) forgetAnswerOf(replica uint64) {
+func (s *State) forgetAnswerOf(replica api.ReplicaID) {
 	if s.phase == Recovering || s.phase == CatchingUp && s.IsGivenUp(replica) {
 		delete(s.recovery.answers, replica)
 	}

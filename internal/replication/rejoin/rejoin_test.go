@@ -44,7 +44,7 @@ type process struct {
 	*State
 	Facts
 	name  string
-	term  uint64
+	term  api.Term
 	start Start
 	late  []*wire.RejoinAnswer
 }
@@ -128,7 +128,7 @@ func (s *scenario) process(name string) *process {
 	if s.processes[name] == nil {
 		s.processes[name] = &process{name: name, term: 1, State: Resume(replica(name), nil), Facts: Facts{
 			Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
-			Down: func(node uint32) bool { return strings.Contains(s.down, letter(uint64(node))) },
+			Down: func(node api.NodeID) bool { return strings.Contains(s.down, letter(api.ReplicaID(node))) },
 		}}
 	}
 	return s.processes[name]
@@ -140,7 +140,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 	for key, value := range facts {
 		switch key {
 		case "term":
-			p.term = number(value)
+			p.term = api.Term(number(value))
 		case "last":
 			p.Last = position(value)
 		case "voters":
@@ -153,7 +153,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 		case "promoting":
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":
-			p.start.Changes.Removed = []uint64{replica(value)}
+			p.start.Changes.Removed = []api.ReplicaID{replica(value)}
 		case "version", "removed":
 		default:
 			t.Fatalf("unknown fact %s", key)
@@ -207,13 +207,13 @@ func list(prefix string, of []*api.Member) string {
 	return prefix + strings.Join(letters, "")
 }
 
-func replica(name string) uint64   { return uint64(name[0]-'a') + 1 }
-func letter(replica uint64) string { return string(rune('a' + replica - 1)) }
+func replica(name string) api.ReplicaID   { return api.ReplicaID(name[0]-'a') + 1 }
+func letter(replica api.ReplicaID) string { return string(rune('a' + replica - 1)) }
 
 func members(word string) (all []*api.Member) {
 	for i := range word {
 		id := replica(word[i:])
-		all = append(all, &api.Member{Replica: id, Node: uint32(id)})
+		all = append(all, &api.Member{Replica: id, Node: api.NodeID(id)})
 	}
 	return all
 }
@@ -227,5 +227,5 @@ func number(value string) (n uint64) {
 // position reads TERM/INDEX.
 func position(value string) Position {
 	term, index, _ := strings.Cut(value, "/")
-	return Position{number(term), number(index)}
+	return Position{api.Term(number(term)), number(index)}
 }

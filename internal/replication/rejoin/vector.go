@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -23,11 +24,11 @@ func compare(a, b *wire.Incarnation) int {
 	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetNonce(), b.GetNonce()))
 }
 
-func (v vector) find(replica uint64) (int, bool) {
-	return slices.BinarySearchFunc(v, replica, func(i *wire.Incarnation, replica uint64) int { return cmp.Compare(i.Replica, replica) })
+func (v vector) find(replica api.ReplicaID) (int, bool) {
+	return slices.BinarySearchFunc(v, replica, func(i *wire.Incarnation, replica api.ReplicaID) int { return cmp.Compare(i.Replica, replica) })
 }
 
-func (v vector) of(replica uint64) *wire.Incarnation {
+func (v vector) of(replica api.ReplicaID) *wire.Incarnation {
 	if at, ok := v.find(replica); ok {
 		return v[at]
 	}
@@ -46,7 +47,7 @@ func (v vector) with(i *wire.Incarnation) vector {
 
 // WithNewEra returns a vector in which one more replica is given up: one that never was, and stands for a lost part of a disk.
 func WithNewEra(stored []*wire.Incarnation) []*wire.Incarnation {
-	return vector(stored).with(&wire.Incarnation{Replica: math.MaxUint64 - uint64(len(stored)), Number: givenUp})
+	return vector(stored).with(&wire.Incarnation{Replica: math.MaxUint64 - api.ReplicaID(len(stored)), Number: givenUp})
 }
 
 // hash is 0 for an empty vector, which most shards have, so that it takes no room in a message.
@@ -56,7 +57,7 @@ func (v vector) hash() uint64 {
 	}
 	var data []byte
 	for _, i := range v {
-		data = binary.BigEndian.AppendUint64(data, i.Replica)
+		data = binary.BigEndian.AppendUint64(data, uint64(i.Replica))
 		data = binary.BigEndian.AppendUint64(data, i.Number)
 		data = binary.BigEndian.AppendUint64(data, i.Nonce)
 	}

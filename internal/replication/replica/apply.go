@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -23,7 +24,8 @@ var appliedKey = []byte{0}
 
 func (r *replica) apply(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		invariant.Check(e.GetIndex() == r.applied.Index+1 && e.GetTerm() >= r.applied.Term, "entries are applied in order, with no gap")
+		term := api.Term(e.GetTerm())
+		invariant.Check(e.GetIndex() == r.applied.Index+1 && term >= r.applied.Term, "entries are applied in order, with no gap")
 		invariant.Check(e.GetIndex() <= r.log.LastIndex(), "a replica applies only what its own log has")
 		if r.set.Applying != nil {
 			r.set.Applying(r.shard, r.id, e)
@@ -31,10 +33,10 @@ func (r *replica) apply(m *raftpb.Message) {
 		if r.term != nil {
 			r.term.snapshots.Applied(e)
 		}
-		if e.GetTerm() != r.applied.Term {
-			r.machine.Begin(e.GetTerm())
+		if term != r.applied.Term {
+			r.machine.Begin(term)
 		}
-		r.applied.Index, r.applied.Term = e.GetIndex(), e.GetTerm()
+		r.applied.Index, r.applied.Term = e.GetIndex(), term
 		if e.GetType() == raftpb.EntryConfChange {
 			r.applyGroupChange(e)
 		} else {
@@ -61,7 +63,7 @@ func (r *replica) apply(m *raftpb.Message) {
 // An entry holds many commands, each behind its length.
 func (r *replica) applyCommands(e *raftpb.Entry) {
 	t := r.term
-	own := t != nil && t.number == e.GetTerm() && len(e.Data) > 0
+	own := t != nil && t.number == api.Term(e.GetTerm()) && len(e.Data) > 0
 	if own {
 		t.entriesInFlight--
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -87,7 +88,7 @@ func (t *term) leadership() *wire.Leadership {
 	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
 		return nil
 	}
-	leadership := &wire.Leadership{Term: t.number, VectorHash: t.r.rejoin.Hash(), Followers: make([]uint64, 0, len(t.r.voters()))}
+	leadership := &wire.Leadership{Term: t.number, VectorHash: t.r.rejoin.Hash(), Followers: make([]api.ReplicaID, 0, len(t.r.voters()))}
 	for _, v := range t.r.voters() {
 		if v.Replica != t.r.id {
 			leadership.Followers = append(leadership.Followers, v.Replica)
@@ -102,10 +103,13 @@ func (t *term) leadership() *wire.Leadership {
 // A replica that takes no part in Raft shows nothing.
 type Terms struct {
 	mu        sync.RWMutex
-	byReplica map[uint64]shownTerm
+	byReplica map[api.ReplicaID]shownTerm
 }
 
-type shownTerm struct{ term, vectorHash uint64 }
+type shownTerm struct {
+	term       api.Term
+	vectorHash uint64
+}
 
 // Answer turns a round's question into a follower's answer, and reports whether it has one.
 func (ts *Terms) Answer(m *wire.ReadIndex) bool {
@@ -126,13 +130,13 @@ func (r *replica) showTerm() {
 		return
 	}
 	if ts.byReplica == nil {
-		ts.byReplica = map[uint64]shownTerm{}
+		ts.byReplica = map[api.ReplicaID]shownTerm{}
 	}
 	term, _, _ := r.log.HardState()
-	ts.byReplica[r.id] = shownTerm{term, r.rejoin.Hash()}
+	ts.byReplica[r.id] = shownTerm{api.Term(term), r.rejoin.Hash()}
 }
 
-func (r *replica) confirmed(from uint32, m *wire.ReadIndex) {
+func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	switch t := r.term; {
 	case t == nil || m.Term != t.number:
 	case !r.heeds(from, m.VectorHash, m.From, m.To):
@@ -149,7 +153,7 @@ func (t *term) releaseBarriers() {
 	c := &t.rounds
 	for len(c.waiting) > 0 {
 		first := c.waiting[0]
-		if first.index > t.r.applied.Index || !t.majority(func(id uint64) bool { return t.follower(id).confirmed >= first.round }) {
+		if first.index > t.r.applied.Index || !t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= first.round }) {
 			return
 		}
 		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]

@@ -17,11 +17,11 @@ const checkCommand = 0
 
 // A term is its Checker's consistency.Leader.
 
-func (t *term) Applied() *wire.Applied { return t.r.applied }
-func (t *term) Voters() []*api.Member  { return t.r.voters() }
-func (t *term) CanHash(id uint64) bool { return t.alive(id) && !t.snapshots.Sending(id) }
+func (t *term) Applied() *wire.Applied        { return t.r.applied }
+func (t *term) Voters() []*api.Member         { return t.r.voters() }
+func (t *term) CanHash(id api.ReplicaID) bool { return t.alive(id) && !t.snapshots.Sending(id) }
 
-func (t *term) AskChecksum(node uint32, index uint64) {
+func (t *term) AskChecksum(node api.NodeID, index uint64) {
 	t.r.sendChecksum(node, &wire.Checksum{Index: index})
 }
 
@@ -48,7 +48,7 @@ func (r *replica) applyCheck(data []byte) *wire.CheckSpan {
 }
 
 func (r *replica) beginHashing(span *wire.CheckSpan) {
-	if failpoint.SkipAt("intact-state", r.shard) {
+	if failpoint.SkipAt("intact-state", uint32(r.shard)) {
 		r.space.Set([]byte("\xffstray"), []byte{1})
 	}
 	r.commit()
@@ -59,7 +59,7 @@ func (r *replica) beginHashing(span *wire.CheckSpan) {
 }
 
 // receiveChecksum takes a replica's answer, or else a leader's question, which names no sender.
-func (r *replica) receiveChecksum(from uint32, m *wire.Checksum) {
+func (r *replica) receiveChecksum(from api.NodeID, m *wire.Checksum) {
 	if m.From != 0 {
 		if r.term != nil {
 			r.term.checker.Take(m)
@@ -74,7 +74,7 @@ func (r *replica) receiveChecksum(from uint32, m *wire.Checksum) {
 	}
 }
 
-func (r *replica) sendChecksum(node uint32, m *wire.Checksum) {
+func (r *replica) sendChecksum(node api.NodeID, m *wire.Checksum) {
 	if node != 0 {
 		r.send(node, &wire.Envelope{Body: &wire.Envelope_Checksum{Checksum: m}})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -31,7 +32,7 @@ const (
 // align makes the log go on from the state. After a crash it already does.
 func (r *replica) align() {
 	end, commit := r.knownEnd(), r.knownCommit()
-	whole := r.log.Align(r.applied.Index, r.applied.Term)
+	whole := r.log.Align(r.applied.Index, uint64(r.applied.Term))
 	_, holed := r.log.Hole()
 	alone := r.set.holdsOnlyCopy(r.shard)
 	if whole && !holed && !(alone && r.meta.Damaged && r.set.AcceptLoss) {
@@ -66,7 +67,7 @@ func (r *replica) knownEnd() *wire.LogEnd {
 	if r.log.Doubtful() || term == 0 {
 		return nil
 	}
-	return &wire.LogEnd{Term: term, Index: index}
+	return &wire.LogEnd{Term: api.Term(term), Index: index}
 }
 
 // knownCommit returns the last entry that the log or the state shows to have been committed.
@@ -75,7 +76,7 @@ func (r *replica) knownCommit() *wire.LogEnd {
 	if index <= r.applied.Index {
 		return &wire.LogEnd{Term: r.applied.Term, Index: r.applied.Index}
 	}
-	return &wire.LogEnd{Term: term, Index: index}
+	return &wire.LogEnd{Term: api.Term(term), Index: index}
 }
 
 // markDamaged adds a loss to those that are not yet made good. The caller stores the meta.
@@ -124,16 +125,16 @@ func (r *replica) tickMend(now time.Duration) {
 	}
 }
 
-func (r *replica) askForHole(node uint32) {
+func (r *replica) askForHole(node api.NodeID) {
 	if h, ok := r.log.Hole(); ok {
-		query := &wire.Mend{First: h.First, Last: h.Last, Anchor: &wire.LogEnd{Term: h.AnchorTerm, Index: h.Anchor}}
+		query := &wire.Mend{First: h.First, Last: h.Last, Anchor: &wire.LogEnd{Term: api.Term(h.AnchorTerm), Index: h.Anchor}}
 		r.send(node, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: query}})
 	}
 }
 
 // receiveMend needs no term and no phase. An index and a term name the same entries in every log of the shard.
-func (r *replica) receiveMend(from uint32, m *wire.Mend) {
-	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: m.Anchor.GetTerm()}
+func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
+	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
 	if len(m.Entries) == 0 {
 		r.lend(from, m, hole)
 		return
@@ -144,7 +145,7 @@ func (r *replica) receiveMend(from uint32, m *wire.Mend) {
 	}
 	lent := make([]*raftpb.Entry, len(m.Entries))
 	for i, e := range m.Entries {
-		lent[i] = &raftpb.Entry{Index: new(m.First + uint64(i)), Term: new(e.Term), Type: raftpb.EntryType(e.Type).Enum(), Data: slices.Clone(e.Data)}
+		lent[i] = &raftpb.Entry{Index: new(m.First + uint64(i)), Term: new(uint64(e.Term)), Type: raftpb.EntryType(e.Type).Enum(), Data: slices.Clone(e.Data)}
 	}
 	mended, err := r.log.Mend(lent)
 	if err != nil {
@@ -157,10 +158,10 @@ func (r *replica) receiveMend(from uint32, m *wire.Mend) {
 	}
 }
 
-func (r *replica) lend(to uint32, query *wire.Mend, hole raftlog.Hole) {
+func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
 	answer := &wire.Mend{First: query.First, Last: query.Last, Anchor: query.Anchor}
 	for _, e := range r.log.Lend(hole, mendBytes) {
-		answer.Entries = append(answer.Entries, &wire.RaftEntry{Term: e.GetTerm(), Type: uint32(e.GetType()), Data: e.Data})
+		answer.Entries = append(answer.Entries, &wire.RaftEntry{Term: api.Term(e.GetTerm()), Type: uint32(e.GetType()), Data: e.Data})
 	}
 	if len(answer.Entries) > 0 {
 		r.send(to, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: answer}})

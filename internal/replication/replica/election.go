@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -28,11 +29,11 @@ const (
 
 type election struct {
 	// The replica that leads, or 0.
-	leader  uint64
+	leader  api.ReplicaID
 	heardAt time.Duration
 	// The last replica that wrote, and its node. A replica that is behind may know neither.
-	sender     uint64
-	senderNode uint32
+	sender     api.ReplicaID
+	senderNode api.NodeID
 
 	campaignAt time.Duration
 	backoff    time.Duration
@@ -43,14 +44,14 @@ type election struct {
 	probing bool
 }
 
-func (r *replica) nodeOf(id uint64) uint32 {
+func (r *replica) nodeOf(id api.ReplicaID) api.NodeID {
 	if id == r.sender {
 		return r.senderNode
 	}
 	return r.member(id).GetNode()
 }
 
-func (r *replica) receiveRaft(from uint32, w *wire.RaftMessage) {
+func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 	r.sender, r.senderNode = w.From, from
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -89,7 +90,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	if w.From == r.leader {
 		r.leaderLost(stagger) // It has stepped down, or restarted.
 	}
-	if later := w.Term - 1; preVote && later > r.raft.BasicStatus().GetTerm() {
+	if later := w.Term - 1; preVote && later > r.raftTerm() {
 		// The asker is already in a later term. A leader whose own voters have all
 		// been replaced meanwhile would hear of that from nobody else.
 		r.enterTerm(later)
@@ -119,7 +120,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 // lost nobody would ever win. So a refusal names the last change of the group, and
 // a candidate that has that entry takes it as committed.
 func (r *replica) nameLastChange(refusal *wire.RaftMessage) {
-	if term, err := r.log.Term(r.applied.Group.Index); err == nil {
+	if term, err := r.termAt(r.applied.Group.Index); err == nil {
 		refusal.Commit, refusal.LogTerm = r.applied.Group.Index, term
 	}
 }
@@ -135,15 +136,15 @@ func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
 }
 
 // learnCommit tells Raft that an entry is committed, if this log has it and that is news. Raft takes that only from a leader.
-func (r *replica) learnCommit(from uint64, entry *wire.LogEnd) bool {
+func (r *replica) learnCommit(from api.ReplicaID, entry *wire.LogEnd) bool {
 	leader := r.leader
 	r.flush() // The log must hold all that Raft does.
-	term, err := r.log.Term(entry.Index)
+	term, err := r.termAt(entry.Index)
 	status := r.raft.BasicStatus()
 	if err != nil || term != entry.Term || entry.Index <= status.GetCommit() || r.leader != leader {
 		return false
 	}
-	r.step(committedThrough(from, status.GetTerm(), entry.Index))
+	r.step(committedThrough(from, api.Term(status.GetTerm()), entry.Index))
 	return true
 }
 
@@ -155,7 +156,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	}
 	switch {
 	case state.Lead != 0:
-		r.leader, r.heardAt, r.heldVote = state.Lead, r.set.Lane.Now(), nil
+		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
 		r.releaseParked()
 	case r.leader != 0:
 		// A newer term has begun, and its candidate is at work.
@@ -164,7 +165,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	}
 }
 
-func (r *replica) peerDown(node uint32) {
+func (r *replica) peerDown(node api.NodeID) {
 	if r.term != nil {
 		r.term.peerDown(node)
 	} else if r.leader != 0 && r.nodeOf(r.leader) == node {
@@ -237,4 +238,4 @@ func (r *replica) stepDown() {
 }
 
 // enterTerm makes this replica a follower in a later term, with no leader.
-func (r *replica) enterTerm(term uint64) { r.step(laterTerm(term)) }
+func (r *replica) enterTerm(term api.Term) { r.step(laterTerm(term)) }

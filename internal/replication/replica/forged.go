@@ -3,6 +3,8 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // The Raft library has no call for some things that a replica must do, so it is given messages that no peer
@@ -15,22 +17,22 @@ func quorumCheck() *raftpb.Message {
 }
 
 // laterTerm makes any replica a follower in that term, with no leader and no vote.
-func laterTerm(term uint64) *raftpb.Message {
-	return &raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: new(raft.LocalAppendThread), Term: &term}
+func laterTerm(term api.Term) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgUnreachable.Enum(), From: new(raft.LocalAppendThread), Term: new(uint64(term))}
 }
 
 // committedThrough raises the commit index of a replica whose log has that entry. It also
 // makes Raft take the sender for the leader, since only a leader may say this.
-func committedThrough(from, term, index uint64) *raftpb.Message {
-	return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from, Term: &term, Commit: &index}
+func committedThrough(from api.ReplicaID, term api.Term, index uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(from)), Term: new(uint64(term)), Commit: &index}
 }
 
 // snapshotArrived offers a snapshot whose data came outside Raft. Raft asks for it to be installed only if it is news.
-func snapshotArrived(from, term uint64, snapshot *raftpb.Snapshot) *raftpb.Message {
-	return &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &from, Term: &term, Snapshot: snapshot}
+func snapshotArrived(from api.ReplicaID, term api.Term, snapshot *raftpb.Snapshot) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(from)), Term: new(uint64(term)), Snapshot: snapshot}
 }
 
 // campaignNow makes a follower ask for votes at once, with no pre-vote, as at the end of a hand-over.
-func campaignNow(from, to, term uint64) *raftpb.Message {
-	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &from, To: &to, Term: &term}
+func campaignNow(from, to api.ReplicaID, term api.Term) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(from)), To: new(uint64(to)), Term: new(uint64(term))}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -12,10 +13,12 @@ import (
 // the loss. It then goes on from its state and from its log up to the first hole, in a new era, as a shard
 // does whose majority was given up. So no version or id is used twice, and indexes that knew more are rebuilt.
 
-func (s *Set) holdsOnlyCopy(shard uint32) bool { return len(s.View().Shard(shard).GetMembers()) == 1 }
+func (s *Set) holdsOnlyCopy(shard api.ShardID) bool {
+	return len(s.View().Shard(shard).GetMembers()) == 1
+}
 
 // mustBeRepairable stops the node before the loss is noted in the log, so every start finds the same.
-func (s *Set) mustBeRepairable(shard uint32) {
+func (s *Set) mustBeRepairable(shard api.ShardID) {
 	if s.holdsOnlyCopy(shard) && !s.AcceptLoss {
 		s.Fatal(fmt.Errorf("the only replica of shard %d has lost part of its log or state; keep the data directory, and restore a backup, "+
 			"or copy the directory and start the node once with --accept-data-loss, which goes on without what is lost", shard))

@@ -94,10 +94,10 @@ func (t *term) membership() membership.Facts {
 
 // A term is its own membership.Health.
 
-func (t *term) GivenUp(id uint64) bool       { return t.r.rejoin.IsGivenUp(id) }
-func (t *term) WantsToLead(node uint32) bool { return !t.r.set.Peer(node).Stopping }
+func (t *term) GivenUp(id api.ReplicaID) bool    { return t.r.rejoin.IsGivenUp(id) }
+func (t *term) WantsToLead(node api.NodeID) bool { return !t.r.set.Peer(node).Stopping }
 
-func (t *term) CaughtUp(id uint64) bool {
+func (t *term) CaughtUp(id api.ReplicaID) bool {
 	f := t.follower(id)
 	return id == t.r.id || t.alive(id) && f.State == tracker.StateReplicate && f.Match > 0 && f.Match+caughtUpEntries >= t.r.applied.Index
 }
@@ -122,7 +122,7 @@ func (t *term) move(now time.Duration) {
 		t.handOver(now, facts.Successor())
 	default:
 		context := wire.Encode(&wire.GroupChange{Member: m, PlacementVersion: facts.Plan.Version})
-		err := t.r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &raftChanges[change], NodeId: &m.Replica, Context: context})
+		err := t.r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &raftChanges[change], NodeId: (*uint64)(&m.Replica), Context: context})
 		t.changing = err == nil
 		t.r.touch()
 	}
@@ -131,7 +131,7 @@ func (t *term) move(now time.Duration) {
 // settled reports whether a node may have leadership back. This shard's log is no
 // guide: a node that has just returned is busy applying all its shards' logs.
 // They go back in steps, since a new leader starts with cold caches.
-func (t *term) settled(node uint32, now time.Duration) bool {
+func (t *term) settled(node api.NodeID, now time.Duration) bool {
 	peer := t.r.set.Peer(node)
 	return !peer.Behind && now-peer.Since >= settleTime+time.Duration(t.r.shard%handBackSteps)*shard.TickInterval
 }
@@ -155,7 +155,7 @@ func (t *term) handOver(now time.Duration, to *api.Member) {
 	if to != nil && now >= t.handOverAt {
 		// Writes wait while it is under way, so a failing one is not repeated at once.
 		t.handOverAt = now + t.r.set.Lane.Jitter(settleTime)
-		t.r.raft.TransferLeader(to.Replica)
+		t.r.raft.TransferLeader(uint64(to.Replica))
 		t.r.probing = true
 		t.r.touch()
 	}

@@ -19,8 +19,17 @@ type outgoing struct {
 	confirm  wire.ReadIndex
 }
 
+// raftTerm returns the term that Raft is in, which the disk may not have yet.
+func (r *replica) raftTerm() api.Term { return api.Term(r.raft.BasicStatus().GetTerm()) }
+
+// termAt returns the term of an entry in the log.
+func (r *replica) termAt(index uint64) (api.Term, error) {
+	term, err := r.log.Term(index)
+	return api.Term(term), err
+}
+
 func (r *replica) sendRaft(m *raftpb.Message) {
-	node := r.nodeOf(m.GetTo())
+	node := r.nodeOf(api.ReplicaID(m.GetTo()))
 	if node == 0 || !r.rejoin.InRaft() {
 		return
 	}
@@ -30,11 +39,11 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	}
 	for i, e := range m.Entries {
 		w := out.entries[i]
-		w.Term, w.Type, w.Data = e.GetTerm(), uint32(e.GetType()), e.Data
+		w.Term, w.Type, w.Data = api.Term(e.GetTerm()), uint32(e.GetType()), e.Data
 	}
 	out.message = wire.RaftMessage{
-		Type: uint32(m.GetType()), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(),
-		LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Type: uint32(m.GetType()), To: api.ReplicaID(m.GetTo()), From: api.ReplicaID(m.GetFrom()), Term: api.Term(m.GetTerm()),
+		LogTerm: api.Term(m.GetLogTerm()), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
 		Entries: out.entries[:len(m.Entries)],
 	}
@@ -50,7 +59,7 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	}
 }
 
-func (r *replica) sendRound(to *api.Member, term, round uint64) {
+func (r *replica) sendRound(to *api.Member, term api.Term, round uint64) {
 	out := &r.set.scratch
 	out.confirm = wire.ReadIndex{From: r.id, To: to.Replica, Term: term, Round: round}
 	out.round.ReadIndex, out.envelope.Body = &out.confirm, &out.round
@@ -77,15 +86,15 @@ func (r *replica) propose(data []byte) error {
 	l := &r.set.lent
 	l.proposal.Data, l.entries[0] = data, &l.proposal
 	m := l.blank(raftpb.MsgProp)
-	m.From, m.Entries = &r.id, l.entries[:]
+	m.From, m.Entries = (*uint64)(&r.id), l.entries[:]
 	return r.raft.Step(m)
 }
 
 // decode returns a Raft message whose fields point into w. It is valid until the next call.
 func (r *replica) decode(w *wire.RaftMessage) *raftpb.Message {
 	m := r.set.lent.blank(raftpb.MessageType(w.Type))
-	m.To, m.From, m.Term = &w.To, &w.From, &w.Term
-	m.LogTerm, m.Index, m.Commit = &w.LogTerm, &w.Index, &w.Commit
+	m.To, m.From, m.Term = (*uint64)(&w.To), (*uint64)(&w.From), (*uint64)(&w.Term)
+	m.LogTerm, m.Index, m.Commit = (*uint64)(&w.LogTerm), &w.Index, &w.Commit
 	m.Reject, m.RejectHint, m.Context = &w.Reject, &w.RejectHint, w.Context
 	if len(w.Entries) == 0 {
 		return m
@@ -96,7 +105,7 @@ func (r *replica) decode(w *wire.RaftMessage) *raftpb.Message {
 			raftpb.Entry
 			term, index uint64
 			kind        raftpb.EntryType
-		}{term: from.Term, index: w.Index + 1 + uint64(i), kind: raftpb.EntryType(from.Type)}
+		}{term: uint64(from.Term), index: w.Index + 1 + uint64(i), kind: raftpb.EntryType(from.Type)}
 		e.Term, e.Index, e.Type, e.Data = &e.term, &e.index, &e.kind, from.Data
 		m.Entries[i] = &e.Entry
 	}

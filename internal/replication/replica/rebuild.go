@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -18,7 +19,7 @@ import (
 // Rebuild makes this node's replica of a shard give up its state. It does nothing, and returns
 // false, if there is no such replica, or no other voter to copy from. It must not be called from
 // within a replica's own work: post it to the lane.
-func (s *Set) Rebuild(shard uint32, reason string) bool {
+func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 	r := s.byShard[shard]
 	if r == nil || r.soleVoter() {
 		return false

@@ -15,7 +15,7 @@ import (
 // takes an orphan that lists it as a member: any whole state is one that its shard has committed.
 
 // Recover opens the replicas that the last run left, and deletes the spaces that none of them needs.
-func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard uint32) *Set) {
+func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID) *Set) {
 	site := setOf(api.CatalogShard)
 	found := findSpaces(site.Engine)
 	metas := make([]*wire.ReplicaMeta, len(logs))
@@ -60,7 +60,7 @@ func (s *Set) recover(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 			named.kept = false // It is part of a snapshot.
 			meta.Space = s.newSpace()
 		}
-		if orphan := found.adopt(log.ID()); orphan != nil {
+		if orphan := found.adopt(api.ReplicaID(log.ID())); orphan != nil {
 			meta.Space, meta.Founders = orphan.id, nil
 		}
 		log.SetMeta(wire.Encode(meta))
@@ -71,7 +71,7 @@ func (s *Set) recover(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 // recoverFromState opens a replica that has lost its whole log, if its state is there.
 func (s *Set) recoverFromState(sh *api.Shard, m *api.Member, version uint64, found spaces) {
 	if orphan := found.adopt(m.Replica); orphan != nil {
-		s.add(s.Logs.Create(m.Replica), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version})
+		s.add(s.Logs.Create(uint64(m.Replica)), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version})
 	}
 }
 
@@ -116,7 +116,7 @@ func (found spaces) keep(id uint64) {
 
 // adopt keeps and returns the latest orphan that lists a replica, or nil. A founder's first
 // state does not count: it can be durable before its log is, and holds nothing.
-func (found spaces) adopt(replica uint64) (latest *foundSpace) {
+func (found spaces) adopt(replica api.ReplicaID) (latest *foundSpace) {
 	for _, f := range found {
 		group := f.applied.GetGroup()
 		listed := membership.Find(group.GetVoters(), replica) != nil || membership.Find(group.GetLearners(), replica) != nil

@@ -62,7 +62,7 @@ func (r *replica) normal() bool { return r.rejoin.Phase() == rejoin.Normal }
 func (r *replica) facts() rejoin.Facts {
 	return rejoin.Facts{
 		Group: r.applied.Group, Last: r.lastEntry(), Plan: r.set.View().Shard(r.shard),
-		Down: func(node uint32) bool { return r.set.Peer(node).Down },
+		Down: func(node api.NodeID) bool { return r.set.Peer(node).Down },
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *replica) tickRejoin(now time.Duration) {
 	r.advanceRejoin()
 }
 
-func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
+func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 	r.merge(q.From, q.Vector)
 	r.flush() // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
@@ -97,7 +97,7 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 	changes := r.changesAfter(r.applied.Index)
 	answer := &wire.RejoinAnswer{
 		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd, FormerCommit: r.meta.FormerCommit,
-		Term: status.GetTerm(), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
+		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since
 	// it cannot campaign, a target that only it had reached would block everyone.
@@ -113,7 +113,7 @@ func (r *replica) answerRejoin(from uint32, q *wire.RejoinQuery) {
 
 // answerForAbsent says "nothing" for a replica that this node has yet to hear of. If that
 // is one of the catalog's, the node will not hear before the asker has rejoined.
-func (s *Set) answerForAbsent(from, shard uint32, q *wire.RejoinQuery) {
+func (s *Set) answerForAbsent(from api.NodeID, shard api.ShardID, q *wire.RejoinQuery) {
 	if s.View().Version < q.PlacementVersion {
 		answer := &wire.RejoinAnswer{From: q.To, To: q.From, Vector: q.Vector, Absent: true, Damaged: true}
 		s.Send(from, &wire.Envelope{ToShard: shard, FromShard: shard, Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}})
@@ -144,15 +144,16 @@ func (r *replica) advanceRejoin() {
 }
 
 // enterRaft starts Raft afresh in a term, or in its own if that is later, with the vote of that term spent.
-func (r *replica) enterRaft(term uint64) {
+func (r *replica) enterRaft(term api.Term) {
 	r.flush()
 	status := r.raft.BasicStatus()
-	term = max(term, status.GetTerm(), shard.FirstTermOfEra(r.rejoin.CountGivenUp()))
+	own := api.Term(status.GetTerm())
+	term = max(term, own, shard.FirstTermOfEra(r.rejoin.CountGivenUp()))
 	vote := r.id
-	if term == status.GetTerm() && status.GetVote() != 0 {
-		vote = status.GetVote()
+	if term == own && status.GetVote() != 0 {
+		vote = api.ReplicaID(status.GetVote())
 	}
-	r.log.SetHardState(term, vote, status.GetCommit())
+	r.log.SetHardState(uint64(term), uint64(vote), status.GetCommit())
 	r.awaitSync()
 	r.startRaft()
 }
@@ -175,7 +176,7 @@ func (r *replica) reportWaiting() *wire.Report {
 }
 
 // heeds reports whether a message comes from a replica that has the same vector. If not, it starts their exchange.
-func (r *replica) heeds(from uint32, hash, sender, recipient uint64) bool {
+func (r *replica) heeds(from api.NodeID, hash uint64, sender, recipient api.ReplicaID) bool {
 	if recipient != r.id {
 		return false
 	}
@@ -189,20 +190,20 @@ func (r *replica) heeds(from uint32, hash, sender, recipient uint64) bool {
 	return false
 }
 
-func (r *replica) tellVector(node uint32, to uint64) {
+func (r *replica) tellVector(node api.NodeID, to api.ReplicaID) {
 	r.send(node, &wire.Envelope{Body: &wire.Envelope_CrashVector{CrashVector: &wire.CrashVector{From: r.id, To: to, Vector: r.rejoin.Vector()}}})
 }
 
 // receiveVector answers if the sender still lacks something. That ends once the two are equal.
 // A vector from a replica that was given up is not merged, so answering it might never end.
-func (r *replica) receiveVector(from uint32, v *wire.CrashVector, hash uint64) {
+func (r *replica) receiveVector(from api.NodeID, v *wire.CrashVector, hash uint64) {
 	r.merge(v.From, v.Vector)
 	if hash != r.rejoin.Hash() && r.rejoin.Phase() != rejoin.GivenUp && !r.rejoin.IsGivenUp(v.From) {
 		r.tellVector(from, v.From)
 	}
 }
 
-func (r *replica) merge(from uint64, theirs []*wire.Incarnation) {
+func (r *replica) merge(from api.ReplicaID, theirs []*wire.Incarnation) {
 	before := r.rejoin.Phase()
 	if fenced := r.rejoin.Merge(from, theirs); len(fenced) > 0 {
 		r.vectorChanged(before, fenced)
@@ -213,7 +214,7 @@ func (r *replica) merge(from uint64, theirs []*wire.Incarnation) {
 func (r *replica) giveUp(lost func(*api.Member) bool) {
 	facts, before := r.facts(), r.rejoin.Phase()
 	group, plan := r.rejoin.NewestGroup(facts), facts.Plan
-	var fenced []uint64
+	var fenced []api.ReplicaID
 	for _, m := range slices.Concat(group.Voters, group.Learners, r.rejoin.WaitingFor(facts), plan.GetMembers()) {
 		if lost(m) && r.rejoin.GiveUp(m.Replica, plan.GetVersion()) {
 			fenced = append(fenced, m.Replica)
@@ -225,7 +226,7 @@ func (r *replica) giveUp(lost func(*api.Member) bool) {
 }
 
 // vectorChanged makes sure that no majority counts both a fenced incarnation and a replica that knew it to be fenced.
-func (r *replica) vectorChanged(before rejoin.Phase, fenced []uint64) {
+func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
 	r.storeRejoin()
 	r.showTerm()
 	if !r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.From()) {
@@ -245,19 +246,19 @@ func (r *replica) vectorChanged(before rejoin.Phase, fenced []uint64) {
 	case r.term != nil && r.term.forget(fenced):
 	case r.raft.BasicStatus().RaftState == raft.StateLeader, r.raft.BasicStatus().RaftState == raft.StateCandidate:
 		// Raft has no other way to forget a vote or an acknowledgement.
-		r.enterTerm(r.raft.BasicStatus().GetTerm() + 1)
+		r.enterTerm(r.raftTerm() + 1)
 	case slices.Contains(fenced, r.leader):
 		r.leaderLost(stagger)
 	}
 }
 
 // forget drops what fenced followers have said. It reports false if Raft has counted some of it towards a commit that is still to come.
-func (t *term) forget(fenced []uint64) bool {
+func (t *term) forget(fenced []api.ReplicaID) bool {
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })
 	status := t.r.raft.Status()
 	for _, id := range fenced {
 		t.follower(id).confirmed = 0
-		if status.Progress[id].Match > status.GetCommit() {
+		if status.Progress[uint64(id)].Match > status.GetCommit() {
 			return false
 		}
 	}
@@ -307,13 +308,13 @@ func (r *replica) checkMatch(heartbeat *wire.RaftMessage) {
 	if heartbeat.Index <= r.applied.Index {
 		return
 	}
-	term, err := r.log.Term(heartbeat.Index)
+	term, err := r.termAt(heartbeat.Index)
 	if err == nil && term == heartbeat.LogTerm {
 		return
 	}
 	heartbeat.Commit = 0
 	lost := err != nil || heartbeat.LogTerm != 0 // The leader may no longer know the entry's term.
-	if lost && heartbeat.Term >= r.raft.BasicStatus().GetTerm() {
+	if lost && heartbeat.Term >= r.raftTerm() {
 		r.logger.Warn("this disk lacks entries that it once acknowledged; catching up")
 		r.enterTerm(heartbeat.Term + 1)
 	}
@@ -323,13 +324,13 @@ func (r *replica) checkMatch(heartbeat *wire.RaftMessage) {
 func (r *replica) confState(g *wire.Group) *raftpb.ConfState {
 	state := &raftpb.ConfState{}
 	for _, m := range r.withoutGivenUp(g.GetVoters()) {
-		state.Voters = append(state.Voters, m.Replica)
+		state.Voters = append(state.Voters, uint64(m.Replica))
 	}
 	if len(state.Voters) == 0 {
 		return state // Raft takes no group of learners alone.
 	}
 	for _, m := range r.withoutGivenUp(g.GetLearners()) {
-		state.Learners = append(state.Learners, m.Replica)
+		state.Learners = append(state.Learners, uint64(m.Replica))
 	}
 	return state
 }

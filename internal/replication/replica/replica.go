@@ -21,8 +21,8 @@ import (
 // Invariant: log.FirstIndex()-1 <= the applied index on disk <= applied.Index <= the last synced index.
 type replica struct {
 	set    *Set
-	shard  uint32
-	id     uint64
+	shard  api.ShardID
+	id     api.ReplicaID
 	logger *slog.Logger
 	meta   *wire.ReplicaMeta
 	log    *raftlog.Log
@@ -50,7 +50,7 @@ type replica struct {
 }
 
 func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
-	r := &replica{set: s, shard: meta.Shard, id: log.ID(), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
+	r := &replica{set: s, shard: meta.Shard, id: api.ReplicaID(log.ID()), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots), consistency.NewHasher(&s.checks)
 	r.load()
 	r.align()
@@ -76,9 +76,9 @@ func (r *replica) load() {
 	r.save()
 }
 
-func raftConfig(id, applied uint64, log raft.Storage, logger raft.Logger) *raft.Config {
+func raftConfig(id api.ReplicaID, applied uint64, log raft.Storage, logger raft.Logger) *raft.Config {
 	return &raft.Config{
-		ID:                        id,
+		ID:                        uint64(id),
 		Storage:                   log,
 		Applied:                   applied,
 		HeartbeatTick:             1,
@@ -128,12 +128,12 @@ func (r *replica) touch() {
 func (r *replica) step(m *raftpb.Message) {
 	_ = r.raft.Step(m)
 	r.touch()
-	if r.term != nil && m.GetTerm() > r.term.number && r.raft.BasicStatus().RaftState != raft.StateLeader {
+	if r.term != nil && api.Term(m.GetTerm()) > r.term.number && r.raft.BasicStatus().RaftState != raft.StateLeader {
 		r.endTerm()
 	}
 }
 
-func (r *replica) receive(from uint32, e *wire.Envelope) {
+func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
 		r.receiveMend(from, body.Mend)
@@ -206,7 +206,7 @@ func (r *replica) flush() {
 			voteRequests = append(voteRequests, m)
 		case raftpb.MsgSnap:
 			if r.term != nil {
-				r.term.sendSnapshot(m.GetTo())
+				r.term.sendSnapshot(api.ReplicaID(m.GetTo()))
 			}
 		default:
 			r.sendRaft(m)
@@ -227,7 +227,7 @@ func (r *replica) after(d time.Duration, f func()) {
 }
 
 // member returns a replica of this shard, by the log's group or else by the catalog.
-func (r *replica) member(id uint64) *api.Member {
+func (r *replica) member(id api.ReplicaID) *api.Member {
 	if m := membership.Find(r.applied.Group.Voters, id); m != nil {
 		return m
 	}
@@ -237,13 +237,13 @@ func (r *replica) member(id uint64) *api.Member {
 	return membership.Find(r.set.View().Shard(r.shard).GetMembers(), id)
 }
 
-func (r *replica) send(node uint32, e *wire.Envelope) {
+func (r *replica) send(node api.NodeID, e *wire.Envelope) {
 	e.ToShard, e.FromShard, e.VectorHash = r.shard, r.shard, r.rejoin.Hash()
 	r.set.Send(node, e)
 }
 
 func (r *replica) lastEntry() rejoin.Position {
 	index := r.log.LastIndex()
-	term, _ := r.log.Term(index) // The last entry's term is always kept.
+	term, _ := r.termAt(index) // The last entry's term is always kept.
 	return rejoin.Position{Term: term, Index: index}
 }

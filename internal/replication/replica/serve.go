@@ -36,7 +36,7 @@ type parked struct {
 }
 
 // Serve takes a request for a shard.
-func (s *Set) Serve(id uint32, req *shard.Request) {
+func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
 		if r.dirty && r.raft.BasicStatus().GetCommit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
@@ -213,13 +213,13 @@ func (r *replica) dismissAll() {
 	r.dismissServed()
 }
 
-func notLeader(id, leader uint32) *api.Error {
+func notLeader(id api.ShardID, leader api.NodeID) *api.Error {
 	err := api.Errorf(api.Error_NOT_LEADER, "this node does not lead shard %d", id)
 	err.Leader = leader
 	return err
 }
 
-func outcomeUnknown(id uint32) *api.Error {
+func outcomeUnknown(id api.ShardID) *api.Error {
 	return api.Errorf(api.Error_OUTCOME_UNKNOWN, "shard %d has not decided the write; retry it with the same request id", id)
 }
 
@@ -247,7 +247,7 @@ func (e env) After(d time.Duration, f func()) {
 	})
 }
 
-func (e env) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	if req.GetFetch() != nil {
 		e.r.set.Counters.Fetches.Add(1)
 	}

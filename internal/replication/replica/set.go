@@ -51,7 +51,7 @@ import (
 type Site struct {
 	// Node sends an envelope to another node by encoding it at once.
 	shardrpc.Node
-	Self uint32
+	Self api.NodeID
 	Run  uint64
 	// FirstRun says that no earlier run of this store can have held a replica.
 	FirstRun bool
@@ -77,7 +77,7 @@ type Site struct {
 	ChunkBytes int
 	Checks     consistency.Options
 	// Applying, if set, sees each entry before it is applied.
-	Applying func(shard uint32, replica uint64, e *raftpb.Entry)
+	Applying func(shard api.ShardID, replica api.ReplicaID, e *raftpb.Entry)
 	// Superseded says that the process at an address has recovered from a copy of this node's disk.
 	Superseded func(address string)
 	// Fatal stops the node, and does not return.
@@ -98,7 +98,7 @@ type Counters struct {
 // as one batch.
 type Set struct {
 	Site
-	byShard  map[uint32]*replica
+	byShard  map[api.ShardID]*replica
 	replicas []*replica // by shard
 	// filled says that the replicas of the run's first view have been made.
 	filled bool
@@ -117,7 +117,7 @@ type Set struct {
 
 // NewSet makes an empty set.
 func NewSet(site Site) *Set {
-	s := &Set{Site: site, byShard: map[uint32]*replica{}}
+	s := &Set{Site: site, byShard: map[api.ShardID]*replica{}}
 	s.snapshots = snapshot.Site{
 		Lane: s.Lane, Engine: s.Engine, ChunkBytes: s.ChunkBytes, PositionKey: appliedKey,
 		NewSpace: s.newSpace, DropSpace: s.dropAfterSync, HasRoom: s.roomForSnapshot,
@@ -139,7 +139,7 @@ func (s *Set) Prune(saved *topology.View) {
 }
 
 // Fill creates the replicas that the node's view lists, of the shards for which mine holds.
-func (s *Set) Fill(mine func(shard uint32) bool) {
+func (s *Set) Fill(mine func(shard api.ShardID) bool) {
 	view := s.View()
 	for _, sh := range view.Shards() {
 		for _, m := range sh.Members {
@@ -152,7 +152,7 @@ func (s *Set) Fill(mine func(shard uint32) bool) {
 }
 
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
-	log := s.Logs.Create(m.Replica)
+	log := s.Logs.Create(uint64(m.Replica))
 	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
 	if membership.Find(sh.Founders, m.Replica) != nil {
 		// Founders start after entry 1, so whoever joins later needs a snapshot
@@ -211,7 +211,7 @@ func (s *Set) dropAfterSync(space uint64) {
 func (s *Set) newSpace() uint64 { return s.Lane.Rand().Uint64()>>1 | 1 }
 
 // Receive takes an envelope from another replica of the same shard.
-func (s *Set) Receive(from uint32, e *wire.Envelope) {
+func (s *Set) Receive(from api.NodeID, e *wire.Envelope) {
 	r := s.byShard[e.ToShard]
 	if q := e.GetRejoinQuery(); q != nil && (r == nil || r.id != q.To) {
 		s.answerForAbsent(from, e.ToShard, q)
@@ -221,7 +221,7 @@ func (s *Set) Receive(from uint32, e *wire.Envelope) {
 }
 
 // PeerDown starts elections for the shards that a node led.
-func (s *Set) PeerDown(node uint32) {
+func (s *Set) PeerDown(node api.NodeID) {
 	for _, r := range s.replicas {
 		r.peerDown(node)
 	}

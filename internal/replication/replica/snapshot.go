@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 // Package snapshot moves the bytes. This file tells Raft about it, and switches a replica to the state that came.
 
 func (r *replica) describe(a *wire.Applied) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(a.Term), ConfState: r.confState(a.Group)}}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(a.Index), Term: new(uint64(a.Term)), ConfState: r.confState(a.Group)}}
 }
 
 // NeedsLog reports whether a live follower has yet to be sent an entry in the log's segments
@@ -22,14 +23,15 @@ func (s *Set) NeedsLog(segment uint64) (needed bool) {
 		if r.term == nil {
 			continue
 		}
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		r.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
+			id := api.ReplicaID(raftID)
 			needed = needed || r.term.alive(id) && !r.term.snapshots.Keeps(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
 		})
 	}
 	return needed
 }
 
-func (t *term) sendSnapshot(to uint64) {
+func (t *term) sendSnapshot(to api.ReplicaID) {
 	r := t.r
 	r.commit()
 	t.snapshots.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
@@ -39,7 +41,7 @@ func (t *term) sendSnapshot(to uint64) {
 
 func (t *term) FirstIndex() uint64 { return t.r.log.FirstIndex() }
 
-func (t *term) Match(follower uint64) uint64 {
+func (t *term) Match(follower api.ReplicaID) uint64 {
 	return min(t.follower(follower).Match, t.r.applied.Index)
 }
 
@@ -48,21 +50,21 @@ func (t *term) SendChunk(chunk *wire.SnapshotChunk) {
 	t.r.send(t.r.nodeOf(chunk.To), &wire.Envelope{Body: &wire.Envelope_SnapshotChunk{SnapshotChunk: chunk}})
 }
 
-func (t *term) SnapshotEnded(follower uint64, arrived bool) {
+func (t *term) SnapshotEnded(follower api.ReplicaID, arrived bool) {
 	status := raft.SnapshotFailure
 	if arrived {
 		status = raft.SnapshotFinish
 		t.r.set.Counters.SnapshotsSent.Add(1)
 	}
-	t.r.raft.ReportSnapshot(follower, status)
+	t.r.raft.ReportSnapshot(uint64(follower), status)
 	t.r.touch()
 }
 
-func (t *term) SnapshotTooSlow(follower uint64) {
+func (t *term) SnapshotTooSlow(follower api.ReplicaID) {
 	t.r.logger.Warn("a replica is being copied more slowly than its shard is written; starting again", "node", t.r.nodeOf(follower))
 }
 
-func (r *replica) receiveChunk(from uint32, chunk *wire.SnapshotChunk) {
+func (r *replica) receiveChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
 	ack := func(ack *wire.SnapshotAck) {
 		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
 	}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -60,9 +61,9 @@ func (r *replica) awaitSync() {
 
 func (r *replica) deliver(messages []*raftpb.Message) {
 	for _, m := range messages {
-		if m.GetTo() == r.id {
+		if api.ReplicaID(m.GetTo()) == r.id {
 			r.step(m)
-			if r.term != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == r.term.number {
+			if r.term != nil && m.GetType() == raftpb.MsgAppResp && api.Term(m.GetTerm()) == r.term.number {
 				r.term.syncedThrough(m.GetIndex())
 			}
 		} else {

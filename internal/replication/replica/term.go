@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -33,7 +34,7 @@ const (
 // term is everything that a replica keeps only while it leads.
 type term struct {
 	env
-	number uint64
+	number api.Term
 	// Nil until every earlier term is applied.
 	leader shard.Leader
 
@@ -50,7 +51,7 @@ type term struct {
 	heldAcks []*wire.RaftMessage
 
 	rounds    rounds
-	followers map[uint64]*follower
+	followers map[api.ReplicaID]*follower
 	snapshots *snapshot.Sender
 	checker   *consistency.Checker
 	jobs      []*func() // finishes the background jobs that are running
@@ -73,7 +74,7 @@ type follower struct {
 func (r *replica) beginTerm() {
 	invariant.Check(r.normal(), "a replica that may have forgotten something does not lead")
 	now := r.set.Lane.Now()
-	t := &term{number: r.raft.BasicStatus().GetTerm(), followers: map[uint64]*follower{}, majorityAt: now, heartbeatAt: now}
+	t := &term{number: r.raftTerm(), followers: map[api.ReplicaID]*follower{}, majorityAt: now, heartbeatAt: now}
 	t.env = env{r, func() bool { return r.term == t }}
 	t.snapshots = snapshot.NewSender(&r.set.snapshots, t)
 	t.checker = consistency.NewChecker(&r.set.checks, r.shard, t)
@@ -94,7 +95,7 @@ func (r *replica) endTerm() {
 	r.dismissServed()
 }
 
-func (t *term) Number() uint64 { return t.number }
+func (t *term) Number() api.Term { return t.number }
 
 func (t *term) Propose(command []byte, done func(any)) {
 	last := len(t.batches) - 1
@@ -173,7 +174,7 @@ func (t *term) advanced() {
 	t.releaseBarriers()
 }
 
-func (t *term) follower(id uint64) *follower {
+func (t *term) follower(id api.ReplicaID) *follower {
 	f := t.followers[id]
 	if f == nil {
 		f = &follower{}
@@ -184,7 +185,7 @@ func (t *term) follower(id uint64) *follower {
 
 // mayProbe paces the answers to heartbeats that Raft gets to see. It sends a follower
 // that is behind a full message for each, and one that thaws answers a hundred at once.
-func (t *term) mayProbe(id uint64) bool {
+func (t *term) mayProbe(id api.ReplicaID) bool {
 	f, now := t.follower(id), t.Now()
 	if now < f.probeAt {
 		return false
@@ -198,7 +199,7 @@ func (t *term) prepare(m *wire.RaftMessage) bool {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgHeartbeat:
 		m.Index = t.follower(m.To).Match
-		m.LogTerm, _ = t.r.log.Term(m.Index) // 0 if compacted, which checkMatch allows for.
+		m.LogTerm, _ = t.r.termAt(m.Index) // 0 if compacted, which checkMatch allows for.
 	case raftpb.MsgApp:
 		// Raft announces every commit at once, which doubles a write's messages.
 		now := t.r.set.Lane.Now()
@@ -216,7 +217,8 @@ func (t *term) prepare(m *wire.RaftMessage) bool {
 func (t *term) tick(now time.Duration) {
 	r := t.r
 	last, needed, stalled := r.log.LastIndex(), r.applied.Index, false
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+	r.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
+		id := api.ReplicaID(raftID)
 		f := t.follower(id)
 		f.stalled = f.stalled && p.Match == f.Match
 		if id != r.id && t.alive(id) {
@@ -254,12 +256,12 @@ func (t *term) tick(now time.Duration) {
 	}
 }
 
-func (t *term) alive(id uint64) bool {
+func (t *term) alive(id api.ReplicaID) bool {
 	return id == t.r.id || !t.r.set.Peer(t.r.nodeOf(id)).Down && !t.r.rejoin.IsGivenUp(id)
 }
 
 // majority reports whether a majority of the voters is in some set.
-func (t *term) majority(in func(id uint64) bool) bool {
+func (t *term) majority(in func(id api.ReplicaID) bool) bool {
 	voters, n := t.r.voters(), 0
 	for _, v := range voters {
 		if in(v.Replica) {
@@ -270,10 +272,10 @@ func (t *term) majority(in func(id uint64) bool) bool {
 }
 
 // peerDown stops the stream of entries to a node that is not reading them.
-func (t *term) peerDown(node uint32) {
+func (t *term) peerDown(node api.NodeID) {
 	for _, v := range t.r.applied.Group.Voters {
 		if v.Node == node {
-			t.r.raft.ReportUnreachable(v.Replica)
+			t.r.raft.ReportUnreachable(uint64(v.Replica))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
 
@@ -33,7 +34,7 @@ const (
 //
 //	index (8) → the bytes ever added, with this entry (8) | term (8) | type (1) | data
 type CatchUpLog struct {
-	to         uint64
+	to         api.ReplicaID
 	spaceID    uint64
 	space      kv.Space
 	base       uint64
@@ -86,7 +87,7 @@ func (l *CatchUpLog) trim(base uint64) {
 func (l *CatchUpLog) fits() bool { return l.end-l.start <= l.room }
 
 // Keeps reports whether a follower's entries are safe if the node's log drops them.
-func (s *Sender) Keeps(follower uint64) bool {
+func (s *Sender) Keeps(follower api.ReplicaID) bool {
 	log := s.logFor(follower)
 	return log != nil && log.fits()
 }
@@ -102,11 +103,11 @@ func (s *Sender) LongestLog() (longest *CatchUpLog) {
 	return longest
 }
 
-func (s *Sender) beginLog(to, index, term uint64) *CatchUpLog {
+func (s *Sender) beginLog(to api.ReplicaID, index uint64, term api.Term) *CatchUpLog {
 	s.endLog(s.logFor(to))
 	log := &CatchUpLog{to: to, spaceID: s.site.NewSpace(), base: index, trimmedAt: s.site.Lane.Now()}
 	log.space = s.site.Engine.Space(log.spaceID)
-	log.add(&raftpb.Entry{Index: &index, Term: &term})
+	log.add(&raftpb.Entry{Index: &index, Term: new(uint64(term))})
 	s.logs = append(s.logs, log)
 	return log
 }
@@ -119,7 +120,7 @@ func (s *Sender) endLog(log *CatchUpLog) {
 	}
 }
 
-func (s *Sender) logFor(follower uint64) *CatchUpLog {
+func (s *Sender) logFor(follower api.ReplicaID) *CatchUpLog {
 	if at := slices.IndexFunc(s.logs, func(log *CatchUpLog) bool { return log.to == follower }); at >= 0 {
 		return s.logs[at]
 	}

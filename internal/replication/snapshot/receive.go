@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -17,7 +18,8 @@ type Receiver struct {
 }
 
 type incoming struct {
-	id, from uint64
+	id       uint64
+	from     api.ReplicaID
 	space    uint64
 	filler   kv.Filler
 	position []byte // the value of the PositionKey
@@ -96,7 +98,7 @@ func (r *Receiver) Take() (space uint64) {
 }
 
 // From returns the replica whose snapshot is coming in, or 0.
-func (r *Receiver) From() uint64 {
+func (r *Receiver) From() api.ReplicaID {
 	if r.incoming == nil {
 		return 0
 	}

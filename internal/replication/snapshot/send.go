@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -19,12 +20,12 @@ const chunkGap = 4 * time.Millisecond
 type Leader interface {
 	SendChunk(*wire.SnapshotChunk)
 	// SnapshotEnded tells Raft whether a follower has its snapshot.
-	SnapshotEnded(follower uint64, arrived bool)
+	SnapshotEnded(follower api.ReplicaID, arrived bool)
 	// SnapshotTooSlow says that a follower is copied more slowly than the shard is written.
-	SnapshotTooSlow(follower uint64)
+	SnapshotTooSlow(follower api.ReplicaID)
 	// Match returns the last applied entry that a follower is known to have.
-	Match(follower uint64) uint64
-	CaughtUp(follower uint64) bool
+	Match(follower api.ReplicaID) uint64
+	CaughtUp(follower api.ReplicaID) bool
 	// FirstIndex returns the oldest entry of the node's log.
 	FirstIndex() uint64
 }
@@ -38,7 +39,8 @@ type Sender struct {
 }
 
 type transfer struct {
-	id, to   uint64
+	id       uint64
+	to       api.ReplicaID
 	state    kv.Snapshot
 	log      *CatchUpLog
 	next     []byte              // the first key not yet read
@@ -56,7 +58,7 @@ func NewSender(site *Site, leader Leader) *Sender { return &Sender{site: site, l
 
 // Begin sends a state, which it will close, in place of any that is on its way to that follower.
 // The state is as of the given entry, and every later one must be passed to Applied.
-func (s *Sender) Begin(to uint64, state kv.Snapshot, index, term uint64) {
+func (s *Sender) Begin(to api.ReplicaID, state kv.Snapshot, index uint64, term api.Term) {
 	if old := s.transferTo(to); old != nil {
 		s.end(old)
 	}
@@ -107,7 +109,7 @@ func (s *Sender) Tick(now time.Duration) {
 }
 
 // Sending reports whether a snapshot is on its way to a follower.
-func (s *Sender) Sending(follower uint64) bool { return s.transferTo(follower) != nil }
+func (s *Sender) Sending(follower api.ReplicaID) bool { return s.transferTo(follower) != nil }
 
 // Idle reports whether no snapshot is on its way.
 func (s *Sender) Idle() bool { return len(s.transfers) == 0 }
@@ -171,7 +173,7 @@ func (s *Sender) send(tr *transfer) {
 	failpoint.Hit("snapshot-chunk-sent")
 }
 
-func (s *Sender) transferTo(follower uint64) *transfer {
+func (s *Sender) transferTo(follower api.ReplicaID) *transfer {
 	if at := slices.IndexFunc(s.transfers, func(tr *transfer) bool { return tr.to == follower }); at >= 0 {
 		return s.transfers[at]
 	}

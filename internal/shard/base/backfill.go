@@ -42,9 +42,9 @@ const (
 
 // scanner is what a leader knows of a scan that it is running.
 type scanner struct {
-	busy   bool   // with a chunk
-	rows   int    // of the last chunk, or 0 to start small
-	lsn    uint64 // when the last chunk's first slice was read
+	busy   bool    // with a chunk
+	rows   int     // of the last chunk, or 0 to start small
+	lsn    api.LSN // when the last chunk's first slice was read
 	nextAt time.Duration
 }
 
@@ -54,7 +54,7 @@ type chunk struct {
 	build    *build
 	inUse    bool // the shard has been written to since the last chunk
 	progress *wire.Scan
-	entries  map[uint32][]*wire.Mutation // by destination
+	entries  map[api.ShardID][]*wire.Mutation // by destination
 	read     int
 	size     int
 	full     bool
@@ -84,7 +84,7 @@ func (l *leader) startScans() {
 // beginChunk may have waited long for its turn. If the build has gone meanwhile, so
 // may its shards, and a chunk for those would hold up the lane's other scans until its timeout.
 func (l *leader) beginChunk(b *build, s *scanner, finish func()) {
-	c := &chunk{scanner: s, build: b, inUse: l.state.Lsn != s.lsn, progress: b.scan.CloneVT(), entries: map[uint32][]*wire.Mutation{}, finish: finish}
+	c := &chunk{scanner: s, build: b, inUse: l.state.Lsn != s.lsn, progress: b.scan.CloneVT(), entries: map[api.ShardID][]*wire.Mutation{}, finish: finish}
 	s.lsn = l.state.Lsn
 	if topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING {
 		l.readSlice(c)
@@ -127,7 +127,7 @@ func (l *leader) readSlice(c *chunk) {
 		c.finish()
 		c.finish = func() {}
 	}
-	l.sendChunk(c, func(to uint32) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
+	l.sendChunk(c, func(to api.ShardID) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
 		failpoint.Hit("chunk-delivered")
 		if atEnd {
 			c.progress.Cursor = nil
@@ -139,7 +139,7 @@ func (l *leader) readSlice(c *chunk) {
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
 		lsn := l.state.Lsn
-		l.sendChunk(c, func(uint32) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn} }, func() {
+		l.sendChunk(c, func(api.ShardID) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn} }, func() {
 			failpoint.Hit("scan-done")
 			l.logProgress(c)
 		})
@@ -148,7 +148,7 @@ func (l *leader) readSlice(c *chunk) {
 
 // sendChunk calls delivered once every destination has logged its part.
 // Otherwise the scan starts again from its logged cursor.
-func (l *leader) sendChunk(c *chunk, partFor func(to uint32) *wire.Chunk, delivered func()) {
+func (l *leader) sendChunk(c *chunk, partFor func(to api.ShardID) *wire.Chunk, delivered func()) {
 	// Each chunk starts at another destination, or all sources would call on the same ones together.
 	ranges := c.build.Ranges
 	first := l.term.Rand().IntN(len(ranges))

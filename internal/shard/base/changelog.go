@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -26,12 +27,12 @@ const (
 const skippedLSNs = 1 << 32
 
 // skipped reports whether an LSN can only be that of a change which was lost when a replica was given up.
-func (m *machine) skipped(lsn uint64) bool {
-	return slices.ContainsFunc(m.state.Skips, func(last uint64) bool { return last < lsn && lsn < last+skippedLSNs })
+func (m *machine) skipped(lsn api.LSN) bool {
+	return slices.ContainsFunc(m.state.Skips, func(last api.LSN) bool { return last < lsn && lsn < last+skippedLSNs })
 }
 
-func changeKey(dst []byte, lsn uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(dst, changePrefix), lsn)
+func changeKey(dst []byte, lsn api.LSN) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, changePrefix), uint64(lsn))
 }
 
 func (m *machine) appendChange(c *wire.Commit) {
@@ -62,7 +63,7 @@ func (m *machine) storeBatch() {
 }
 
 // feed returns what the changes after an LSN do to one of a build's shards, as far as about limit bytes of batches go.
-func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed {
+func (m *machine) feed(b *build, to api.ShardID, after api.LSN, limit int) *wire.Feed {
 	feed := &wire.Feed{After: after, Through: m.state.Lsn, Resolved: m.state.Resolved}
 	if m.skipped(after) {
 		// The index shard has changes that the table has not, and must be rebuilt.
@@ -75,7 +76,7 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	if from < m.state.Trimmed {
 		return &wire.Feed{After: after, Through: m.state.Trimmed, Trimmed: true}
 	}
-	if failpoint.SkipAt("change-log", to) {
+	if failpoint.SkipAt("change-log", uint32(to)) {
 		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
 	}
 	read := 0
@@ -92,7 +93,7 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	m.space.Scan(changeKey(nil, from+1), []byte{changePrefix + 1}, false, func(key, value []byte) bool {
 		collect(value)
 		if read > limit {
-			feed.Through = binary.BigEndian.Uint64(key[1:])
+			feed.Through = api.LSN(binary.BigEndian.Uint64(key[1:]))
 			feed.Resolved = nil // It holds only for the whole log.
 			feed.More = true
 		}
@@ -104,7 +105,7 @@ func (m *machine) feed(b *build, to uint32, after uint64, limit int) *wire.Feed 
 	return feed
 }
 
-func (m *machine) trim(through uint64) {
+func (m *machine) trim(through api.LSN) {
 	s := m.state
 	if through <= s.Trimmed || through > s.Lsn {
 		return

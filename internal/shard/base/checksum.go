@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -30,7 +31,7 @@ func (m *machine) Checksum(sum io.Writer) shard.Hasher {
 }
 
 // mutationsAfter cuts from an encoded wire.ChangeBatch the mutations up to an LSN. It keeps what it cannot read.
-func mutationsAfter(batch []byte, lsn uint64) []byte {
+func mutationsAfter(batch []byte, lsn api.LSN) []byte {
 	for len(batch) > 0 {
 		_, _, n := protowire.ConsumeField(batch)
 		var first wire.ChangeBatch

@@ -40,7 +40,7 @@ func (l *leader) hearOfDisks(f *feed, full *wire.FullDisk) {
 	}
 }
 
-func (l *leader) indexFullDisk(shard uint32) *wire.FullDisk {
+func (l *leader) indexFullDisk(shard api.ShardID) *wire.FullDisk {
 	if f := l.feeds[shard]; f != nil && l.term.Now() < f.fullUntil {
 		return f.fullDisk
 	}

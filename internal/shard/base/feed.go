@@ -24,13 +24,13 @@ const (
 
 // feed is what the leader knows of one index shard.
 type feed struct {
-	build      uint32
+	build      api.BuildID
 	subscriber shard.Address // zero if there is none
 	fetchedAt  time.Duration
-	logEnd     uint64 // the bytes ever logged, as of that time
-	sent       uint64 // the subscriber has been sent all up to this LSN, and nothing since concerns it
-	pushed     int    // bytes, since the last fetch
-	checkpoint uint64
+	logEnd     uint64  // the bytes ever logged, as of that time
+	sent       api.LSN // the subscriber has been sent all up to this LSN, and nothing since concerns it
+	pushed     int     // bytes, since the last fetch
+	checkpoint api.LSN
 	backlog    time.Duration
 	heardAt    time.Duration // when it told of that
 	fullDisk   *wire.FullDisk
@@ -61,7 +61,7 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 }
 
 // hear takes in what a fetch tells of its index shard. None of it needs a barrier.
-func (l *leader) hear(b *build, from uint32, fetch *wire.Fetch) {
+func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 	f := l.feedOf(b, from)
 	l.hearSpreads(b, fetch.Spreads)
 	l.hearOfDisks(f, fetch.FullDisk)
@@ -106,7 +106,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 	req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: reply}})
 }
 
-func (l *leader) feedOf(b *build, to uint32) *feed {
+func (l *leader) feedOf(b *build, to api.ShardID) *feed {
 	f := l.feeds[to]
 	if f == nil {
 		f = &feed{build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait}}
@@ -150,7 +150,7 @@ func (l *leader) hearSpreads(b *build, spreads []*api.Spread) {
 }
 
 func (l *leader) forgetRemovedBuilds() {
-	maps.DeleteFunc(l.feeds, func(_ uint32, f *feed) bool { return l.build(f.build) == nil })
-	maps.DeleteFunc(l.scanners, func(build uint32, _ *scanner) bool { return l.build(build) == nil })
-	maps.DeleteFunc(l.widths, func(build uint32, _ map[string]uint32) bool { return l.build(build) == nil })
+	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool { return l.build(f.build) == nil })
+	maps.DeleteFunc(l.scanners, func(build api.BuildID, _ *scanner) bool { return l.build(build) == nil })
+	maps.DeleteFunc(l.widths, func(build api.BuildID, _ map[string]uint32) bool { return l.build(build) == nil })
 }

@@ -20,14 +20,14 @@ type leader struct {
 	live         []*write
 	lastSequence uint64
 
-	feeds  map[uint32]*feed             // by index shard
-	widths map[uint32]map[string]uint32 // by build and value, as first buckets have announced them
+	feeds  map[api.ShardID]*feed             // by index shard
+	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 
 	// fullDisk is this shard's, as of the last tick. No feed has told of one that holds after indexDisksFullUntil.
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
-	scanners           map[uint32]*scanner // by build
+	scanners           map[api.BuildID]*scanner // by build
 	defining, trimming bool
 	droppingTombstones bool
 	// used is made once, after the table's fence.
@@ -41,8 +41,8 @@ type leader struct {
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
 		reader: reader{m, term, cache.New(m.options.CacheBytes)}, term: term, electedAt: term.Now(),
-		latches: map[string][]*write{}, feeds: map[uint32]*feed{},
-		widths: map[uint32]map[string]uint32{}, scanners: map[uint32]*scanner{},
+		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
+		widths: map[api.BuildID]map[string]uint32{}, scanners: map[api.BuildID]*scanner{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(),
 	}
 	l.scheduleTrim()

@@ -32,7 +32,7 @@ type lease struct {
 	markUntil    time.Duration
 	noGrantUntil time.Duration
 	// A mark lives in the memory of the index shard's leader. This is the latest term heard of there.
-	term uint64
+	term api.Term
 	// The entries there that attempts under way remove: those marked in that term, and the rest.
 	marked, unmarked int
 }
@@ -40,11 +40,11 @@ type lease struct {
 // removal is an entry that an attempt under way removes. Its term is that of the index shard's leader that has its mark, or 0 if none has.
 type removal struct {
 	*lease
-	term uint64
+	term api.Term
 }
 
 // hearOf notes a term of the index shard.
-func (s *lease) hearOf(term uint64) {
+func (s *lease) hearOf(term api.Term) {
 	if term > s.term {
 		// The new leader knows nothing of the old one's marks.
 		s.term = term
@@ -63,7 +63,7 @@ func (r removal) count(n int) {
 	invariant.Check(r.marked >= 0 && r.unmarked >= 0, "a removal ends as what it is counted as, marked or unmarked")
 }
 
-func (w *write) noteRemoval(f *feed, term uint64) {
+func (w *write) noteRemoval(f *feed, term api.Term) {
 	r := removal{&f.lease, term}
 	r.count(1)
 	w.removals = append(w.removals, r)
@@ -77,7 +77,7 @@ func (b *build) marked() bool {
 
 // grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
 // either way, so that the unmarked attempts drain and the next fetch gets one.
-func (l *leader) grant(b *build, f *feed, term uint64, now time.Duration) bool {
+func (l *leader) grant(b *build, f *feed, term api.Term, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
 	if !b.marked() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
 		return false

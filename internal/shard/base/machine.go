@@ -74,7 +74,7 @@ type Options struct {
 }
 
 type machine struct {
-	id      uint32
+	id      api.ShardID
 	options Options
 	space   kv.Space
 	state   *wire.BaseState
@@ -85,12 +85,12 @@ type machine struct {
 
 	// No change after this LSN has a mutation for the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.
-	lastMutation map[uint32]uint64
-	openedAt     uint64
+	lastMutation map[api.ShardID]api.LSN
+	openedAt     api.LSN
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte
-	batchEnd uint64
+	batchEnd api.LSN
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
@@ -110,12 +110,12 @@ type build struct {
 }
 
 // Open makes a base shard's machine.
-func Open(id uint32, space kv.Space, state []byte, options Options) shard.Machine {
+func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.Machine {
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
 	options.Retention = cmp.Or(options.Retention, defaultRetention)
 	options.MaxTombstones = cmp.Or(options.MaxTombstones, defaultMaxTombstones)
-	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastMutation: map[uint32]uint64{}}
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastMutation: map[api.ShardID]api.LSN{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
 	m.loadInherited()
@@ -134,7 +134,7 @@ func (m *machine) State() []byte {
 
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // In a new era it also skips the LSNs that lost entries may have used.
-func (m *machine) Begin(term uint64) {
+func (m *machine) Begin(term api.Term) {
 	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
 		m.state.Skips = append(m.state.Skips, m.state.Lsn)
 		m.state.Lsn += skippedLSNs
@@ -255,7 +255,7 @@ func kept(x *api.Index) bool {
 	return x != nil && (x.State == api.Index_BUILDING || x.State == api.Index_READY || x.State == api.Index_RETIRING)
 }
 
-func (m *machine) build(id uint32) *build {
+func (m *machine) build(id api.BuildID) *build {
 	for _, b := range m.builds {
 		if b.Build == id {
 			return b

@@ -93,7 +93,7 @@ func (r reader) notFound() *api.Error {
 
 // vouchesFor reports whether every base shard still enforces a build. None stops
 // until all have logged that it is retiring, so this one's own log is enough to tell.
-func (r reader) vouchesFor(build uint32) bool {
+func (r reader) vouchesFor(build api.BuildID) bool {
 	b := r.build(build)
 	return b != nil && b.State != api.Index_RETIRING
 }

@@ -71,7 +71,7 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 
 // readyBuild needs only this shard's scan to be done. The index shards know if the others are.
 // A leader may have failed between delivering the scan's end and logging it, and a ready build is not scanned again.
-func (l *leader) readyBuild(id uint32) (*build, *api.Error) {
+func (l *leader) readyBuild(id api.BuildID) (*build, *api.Error) {
 	if b := l.build(id); b != nil && (b.scan.Done || b.State == api.Index_READY) {
 		return b, nil
 	}

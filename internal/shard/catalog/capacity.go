@@ -48,7 +48,7 @@ func (l *leader) layoutOf(t *api.Table) layout {
 }
 
 // checkCapacity refuses a layout for a table, whose id is 0 if it is new, that the cluster cannot carry.
-func (l *leader) checkCapacity(id uint32, wanted layout) *api.Error {
+func (l *leader) checkCapacity(id api.TableID, wanted layout) *api.Error {
 	nodes, memory, lanes := activeNodes(l.ahead), 0, maxUsefulLanes
 	for _, n := range l.ahead.Nodes() {
 		if h := l.roll.heard[n.Id]; h.MemoryBytes != 0 {

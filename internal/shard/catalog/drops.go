@@ -20,7 +20,7 @@ import (
 
 // unfenced returns the shards among some ranges that may still serve what they
 // were told to give up. Whether a report shows the fence is for logged to say.
-func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*wire.Report) bool) (shards []uint32) {
+func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*wire.Report) bool) (shards []api.ShardID) {
 	for _, r := range ranges {
 		s := view.Shard(r.Shard)
 		if _, report := c.leader(s); !logged(report) && !abandoned(s) {
@@ -33,12 +33,12 @@ func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*
 // behind returns the base shards that have yet to log a table's present
 // definition, and so may keep a build that it no longer has, or take writes
 // though it is being dropped.
-func (c census) behind(view *topology.View, t *api.Table) []uint32 {
+func (c census) behind(view *topology.View, t *api.Table) []api.ShardID {
 	return c.unfenced(view, t.Ranges, func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= t.Version })
 }
 
 // unretired returns the shards of some builds that may still answer queries.
-func (c census) unretired(view *topology.View, builds ...*api.Index) (shards []uint32) {
+func (c census) unretired(view *topology.View, builds ...*api.Index) (shards []api.ShardID) {
 	for _, x := range builds {
 		shards = append(shards, c.unfenced(view, x.Ranges, func(r *wire.Report) bool { return r.GetIndex().GetRetired() })...)
 	}
@@ -47,14 +47,14 @@ func (c census) unretired(view *topology.View, builds ...*api.Index) (shards []u
 
 // tableDropAwaits returns the shards that keep a table from going. Those of its
 // indexes count too, since a page is answered without the base shards.
-func (c census) tableDropAwaits(view *topology.View, t *api.Table) []uint32 {
+func (c census) tableDropAwaits(view *topology.View, t *api.Table) []api.ShardID {
 	return append(c.behind(view, t), c.unretired(view, t.Indexes...)...)
 }
 
 // buildDropAwaits returns the shards that keep a build from its next step towards going.
 // Base shards count at both steps. A replica of a unique index that has heard nothing answers
 // on one base shard's word, so all must have stopped giving it before any takes a duplicate.
-func (c census) buildDropAwaits(view *topology.View, t *api.Table, x *api.Index) []uint32 {
+func (c census) buildDropAwaits(view *topology.View, t *api.Table, x *api.Index) []api.ShardID {
 	return append(c.unretired(view, append(topology.Replaced(t, x), x)...), c.behind(view, t)...)
 }
 
@@ -71,7 +71,7 @@ func (c census) pendingIndexDrop(view *topology.View, t *api.Table, x *api.Index
 	return pendingDrop(fmt.Sprintf("index %q of table %q", x.Name, t.Name), c.buildDropAwaits(view, t, x))
 }
 
-func pendingDrop(what string, awaited []uint32) string {
+func pendingDrop(what string, awaited []api.ShardID) string {
 	text := what + " is being dropped, which goes on unaided"
 	if len(awaited) == 0 {
 		return text

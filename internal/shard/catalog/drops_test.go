@@ -21,7 +21,7 @@ func (w *world) pending(req *wire.CatalogRequest, reason string) {
 }
 
 // holdIndex keeps one index shard from logging its fence, and names it.
-func (w *world) holdIndex(id uint32) string {
+func (w *world) holdIndex(id api.ShardID) string {
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if s.Id == id {
 			r.Index.Retired = false

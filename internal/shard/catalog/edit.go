@@ -18,9 +18,9 @@ type edit struct {
 	last    *wire.LastIds
 
 	// A nil object has been removed.
-	nodes   map[uint32]*api.Node
-	tables  map[uint32]*api.Table
-	shards  map[uint32]*api.Shard
+	nodes   map[api.NodeID]*api.Node
+	tables  map[api.TableID]*api.Table
+	shards  map[api.ShardID]*api.Shard
 	apiKeys map[uint32]*api.APIKey
 
 	outcomes []*wire.AlterOutcome
@@ -30,26 +30,28 @@ type edit struct {
 func newEdit(from *topology.View, last *wire.LastIds) *edit {
 	return &edit{
 		from: from, version: from.Version + 1, format: from.Format, last: last,
-		nodes: map[uint32]*api.Node{}, tables: map[uint32]*api.Table{}, shards: map[uint32]*api.Shard{},
+		nodes: map[api.NodeID]*api.Node{}, tables: map[api.TableID]*api.Table{}, shards: map[api.ShardID]*api.Shard{},
 		apiKeys: map[uint32]*api.APIKey{},
 	}
 }
 
-func (e *edit) node(id uint32) *api.Node {
+func (e *edit) node(id api.NodeID) *api.Node {
 	n := copyOnce(e.nodes, e.from.Node(id), id)
 	n.Version = e.version
 	return n
 }
 
-func (e *edit) table(id uint32) *api.Table {
+func (e *edit) table(id api.TableID) *api.Table {
 	t := copyOnce(e.tables, e.from.Table(id), id)
 	t.Version = e.version
 	return t
 }
 
-func (e *edit) index(table, build uint32) *api.Index { return topology.Build(e.table(table), build) }
+func (e *edit) index(table api.TableID, build api.BuildID) *api.Index {
+	return topology.Build(e.table(table), build)
+}
 
-func (e *edit) shard(id uint32) *api.Shard {
+func (e *edit) shard(id api.ShardID) *api.Shard {
 	s := copyOnce(e.shards, e.from.Shard(id), id)
 	s.Version = e.version
 	return s

@@ -12,7 +12,7 @@ import (
 // program. Only a node that is gone for good has no say: replaced, or drained and down.
 func (l *leader) raiseFormat(e *edit) {
 	format := uint32(math.MaxUint32)
-	var held map[uint32]int
+	var held map[api.NodeID]int
 	for _, n := range l.ahead.Nodes() {
 		switch {
 		case !current(n):

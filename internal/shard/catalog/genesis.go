@@ -13,17 +13,17 @@ func Genesis(cluster uint64, founders []*api.Node, runs []uint64) *api.Delta {
 	d := &api.Delta{Cluster: cluster, Version: 1}
 	for i, founder := range founders {
 		n := founder.CloneVT()
-		n.Id, n.Version, n.Incarnation = uint32(i+1), 1, runs[i]
+		n.Id, n.Version, n.Incarnation = api.NodeID(i+1), 1, runs[i]
 		d.Nodes, d.Format = append(d.Nodes, n), max(d.Format, n.OldestFormat)
 	}
 	s := &api.Shard{Id: api.CatalogShard, Kind: api.Shard_CATALOG, PreferredLeader: 1, Version: 1}
-	chosen, inZone := map[uint32]bool{}, map[string]int{}
+	chosen, inZone := map[api.NodeID]bool{}, map[string]int{}
 	for perZone := 1; perZone <= placement.Replicas; perZone++ {
 		for i, n := range d.Nodes {
 			if len(s.Members) < placement.Replicas && !chosen[n.Id] && inZone[n.Zone] < perZone {
 				chosen[n.Id] = true
 				inZone[n.Zone]++
-				s.Members = append(s.Members, &api.Member{Replica: uint64(len(s.Members) + 1), Node: n.Id, Incarnation: runs[i]})
+				s.Members = append(s.Members, &api.Member{Replica: api.ReplicaID(len(s.Members) + 1), Node: n.Id, Incarnation: runs[i]})
 			}
 		}
 	}

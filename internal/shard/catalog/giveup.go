@@ -113,7 +113,7 @@ func Risks(view *topology.View, lost *wire.Lost) (risks []*api.Risk) {
 
 // beginEra makes a whole catalog the first of the leader's era.
 func (l *leader) beginEra(whole *api.Delta) {
-	whole.Version = shard.FirstTermOfEra(shard.Era(l.term.Number()))
+	whole.Version = uint64(shard.FirstTermOfEra(shard.Era(l.term.Number())))
 	for i, s := range whole.Shards {
 		if s.Id == api.CatalogShard {
 			s = s.CloneVT()

@@ -26,12 +26,12 @@ type leader struct {
 	unapplied map[uint64]*wire.AlterOutcome
 
 	// givenUp holds the nodes that an operator has given up in this term. They may be replaced though a shard has no other copy.
-	givenUp map[uint32]bool
+	givenUp map[api.NodeID]bool
 
 	roll    *roll
 	timers  timers
 	waiters []waiter
-	samples map[uint32]*sample // by build
+	samples map[api.BuildID]*sample // by build
 	// The version that placement last saw, and when.
 	plannedVersion uint64
 	plannedAt      time.Duration
@@ -52,7 +52,7 @@ type waiter struct {
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
 		term: term, machine: m, ahead: m.view, last: &wire.LastIds{}, lastDropAt: term.Now(),
-		unapplied: map[uint64]*wire.AlterOutcome{}, givenUp: map[uint32]bool{}, roll: newRoll(term), samples: map[uint32]*sample{},
+		unapplied: map[uint64]*wire.AlterOutcome{}, givenUp: map[api.NodeID]bool{}, roll: newRoll(term), samples: map[api.BuildID]*sample{},
 	}
 	if m.last != nil {
 		l.last = m.last.CloneVT()
@@ -191,14 +191,14 @@ type timers struct {
 
 type timer struct {
 	what string
-	id   uint64
+	id   api.ReplicaID
 }
 
 func (t *timers) tick(now time.Duration) {
 	t.now, t.running, t.read = now, t.read, map[timer]time.Duration{}
 }
 
-func (t *timers) elapsed(what string, id uint64) time.Duration {
+func (t *timers) elapsed(what string, id api.ReplicaID) time.Duration {
 	start, ok := t.running[timer{what, id}]
 	if !ok {
 		start = t.now

@@ -111,7 +111,7 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 	return m
 }
 
-func (m *machine) Begin(uint64) {}
+func (m *machine) Begin(api.Term) {}
 
 // Read serves nothing: every node has a copy of the catalog, and asks the leader when that will not do.
 func (m *machine) Read(shard.Replica) shard.Reader { return shard.NoReader{} }

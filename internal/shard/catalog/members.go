@@ -55,11 +55,11 @@ func (l *leader) lostJoiner(m *api.Member) bool {
 	return !well && l.timers.elapsed("joiner", m.Replica) >= abandonAfter
 }
 
-func leave(s *api.Shard, node uint32) {
+func leave(s *api.Shard, node api.NodeID) {
 	for _, m := range s.Members {
 		if m.Node == node {
 			m.Leaving = true
-			s.Joining = slices.DeleteFunc(s.Joining, func(replica uint64) bool { return replica == m.Replica })
+			s.Joining = slices.DeleteFunc(s.Joining, func(replica api.ReplicaID) bool { return replica == m.Replica })
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (l *leader) rebalance(e *edit) {
 	}
 }
 
-func (l *leader) newMember(e *edit, node uint32) *api.Member {
+func (l *leader) newMember(e *edit, node api.NodeID) *api.Member {
 	e.last.Replica++
 	return &api.Member{Replica: e.last.Replica, Node: node, Incarnation: e.from.Node(node).Incarnation}
 }
@@ -140,7 +140,7 @@ func (l *leader) canPlace(replicas int) bool {
 
 // createShards makes the shards of a table, or of a build if that is not zero,
 // and divides the hashes evenly among them. It needs canPlace.
-func (l *leader) createShards(e *edit, t *api.Table, build, count uint32) []*api.Range {
+func (l *leader) createShards(e *edit, t *api.Table, build api.BuildID, count uint32) []*api.Range {
 	kind := api.Shard_BASE
 	if build != 0 {
 		kind = api.Shard_INDEX
@@ -162,6 +162,6 @@ func (l *leader) createShards(e *edit, t *api.Table, build, count uint32) []*api
 		start, _ := bits.Div64(uint64(i), 0, uint64(count))
 		ranges = append(ranges, &api.Range{Shard: s.Id, Start: start})
 	}
-	e.last.Shard += count
+	e.last.Shard += api.ShardID(count)
 	return ranges
 }

@@ -49,7 +49,7 @@ func (l *leader) join(r *shard.Request, join *wire.Join) {
 }
 
 // admit returns a store's node id, and makes the node if it is new.
-func (l *leader) admit(e *edit, join *wire.Join) (uint32, *api.Error) {
+func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 	n := join.Node
 	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
 		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
@@ -166,8 +166,8 @@ func (l *leader) hasReturned(n *api.Node) bool {
 }
 
 // holdings counts each node's members.
-func holdings(view *topology.View) map[uint32]int {
-	count := map[uint32]int{}
+func holdings(view *topology.View) map[api.NodeID]int {
+	count := map[api.NodeID]int{}
 	for _, s := range view.Shards() {
 		for _, m := range s.Members {
 			count[m.Node]++

@@ -39,7 +39,7 @@ func (w *world) rest() {
 	}
 }
 
-func (w *world) holds(node uint32, least, most int) {
+func (w *world) holds(node api.NodeID, least, most int) {
 	w.Helper()
 	if n := holdings(w.view())[node]; n < least || n > most {
 		w.Errorf("node %d has %d replicas, want %d to %d", node, n, least, most)
@@ -164,7 +164,7 @@ func TestJoinerThatRestartsIsAddedAfresh(t *testing.T) {
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if m := member(s, 4); m != nil && m.Incarnation != 77 {
 			if r.SettledVersion = 0; m.Leaving {
-				r.Removed = []uint64{m.Replica}
+				r.Removed = []api.ReplicaID{m.Replica}
 			}
 		}
 	}
@@ -180,7 +180,7 @@ func TestShardsThatCannotSettleDoNotHoldUpRepair(t *testing.T) {
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		r.SettledVersion = 0
 		if member(s, 4) != nil {
-			r.Removed, r.HealthyReplicas = []uint64{member(s, 3).GetReplica()}, 3
+			r.Removed, r.HealthyReplicas = []api.ReplicaID{member(s, 3).GetReplica()}, 3
 		}
 	}
 	w.leader.(*leader).change(func(e *edit) {
@@ -256,9 +256,9 @@ func TestIdleNodeCostsOneSmallCallASecond(t *testing.T) {
 
 func TestStatusWithoutTheCatalogSaysWhoIsAwaited(t *testing.T) {
 	view := new(topology.View).Apply(Genesis(1, []*api.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []uint64{1, 2, 3}))
-	waiting := Heard{Replicas: 1, Reports: []*wire.Report{{Shard: api.CatalogShard, WaitingFor: []uint32{2}}}}
-	status := Status(view, false, map[uint32]Heard{1: waiting, 3: waiting})
-	if got := status.Shards[0].WaitingFor; !slices.Equal(got, []uint32{2}) || len(status.Problems) != 4 {
+	waiting := Heard{Replicas: 1, Reports: []*wire.Report{{Shard: api.CatalogShard, WaitingFor: []api.NodeID{2}}}}
+	status := Status(view, false, map[api.NodeID]Heard{1: waiting, 3: waiting})
+	if got := status.Shards[0].WaitingFor; !slices.Equal(got, []api.NodeID{2}) || len(status.Problems) != 4 {
 		t.Errorf("waiting for %v, with problems %q", got, status.Problems)
 	}
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // problems says what is wrong and what to do, worst first.
-func problems(view *topology.View, status *api.StatusReply, emptied []uint32) []string {
+func problems(view *topology.View, status *api.StatusReply, emptied []api.NodeID) []string {
 	var all []string
 	if !status.CatalogUp {
 		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
@@ -41,8 +41,8 @@ func notes(view *topology.View) (all []string) {
 	return note(all, "The cluster has outgrown its founders. Reinstalled, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
 }
 
-func shardProblems(view *topology.View, status *api.StatusReply, emptied []uint32) (all []string) {
-	nodes, up := 0, map[uint32]bool{}
+func shardProblems(view *topology.View, status *api.StatusReply, emptied []api.NodeID) (all []string) {
+	nodes, up := 0, map[api.NodeID]bool{}
 	for _, n := range status.Nodes {
 		up[n.Node.Id] = n.Up
 		if current(n.Node) {
@@ -77,7 +77,7 @@ func majorityProblems(missed, emptied []string) (all []string) {
 }
 
 // missingMajority returns a shard's nodes that are down, if the others are too few to serve.
-func missingMajority(s *api.Shard, up map[uint32]bool) (down []uint32) {
+func missingMajority(s *api.Shard, up map[api.NodeID]bool) (down []api.NodeID) {
 	voters := 0
 	for _, m := range s.Members {
 		if m.GivenUp || slices.Contains(s.Joining, m.Replica) {
@@ -94,7 +94,7 @@ func missingMajority(s *api.Shard, up map[uint32]bool) (down []uint32) {
 	return down
 }
 
-func addNames(names []string, view *topology.View, nodes []uint32) []string {
+func addNames(names []string, view *topology.View, nodes []api.NodeID) []string {
 	for _, node := range nodes {
 		if n := view.Node(node); n != nil && !slices.Contains(names, n.Name) {
 			names = append(names, n.Name)

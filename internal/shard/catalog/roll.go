@@ -34,19 +34,19 @@ type Heard struct {
 }
 
 // census is what has been heard from the nodes that are up, by node id.
-type census map[uint32]Heard
+type census map[api.NodeID]Heard
 
-func (c census) up(node uint32) bool {
+func (c census) up(node api.NodeID) bool {
 	_, ok := c[node]
 	return ok
 }
 
-func (h Heard) find(shard uint32) (int, bool) {
-	return slices.BinarySearchFunc(h.Reports, shard, func(r *wire.Report, id uint32) int { return cmp.Compare(r.Shard, id) })
+func (h Heard) find(shard api.ShardID) (int, bool) {
+	return slices.BinarySearchFunc(h.Reports, shard, func(r *wire.Report, id api.ShardID) int { return cmp.Compare(r.Shard, id) })
 }
 
 // report returns what one node says of a shard, or nil.
-func (c census) report(node, shard uint32) *wire.Report {
+func (c census) report(node api.NodeID, shard api.ShardID) *wire.Report {
 	if i, ok := c[node].find(shard); ok {
 		return c[node].Reports[i]
 	}
@@ -54,7 +54,7 @@ func (c census) report(node, shard uint32) *wire.Report {
 }
 
 // leader returns the node that leads a shard and its report, or 0 and nil.
-func (c census) leader(s *api.Shard) (node uint32, report *wire.Report) {
+func (c census) leader(s *api.Shard) (node api.NodeID, report *wire.Report) {
 	for _, m := range s.GetMembers() {
 		if r := c.report(m.Node, s.Id); r.GetTerm() > report.GetTerm() {
 			node, report = m.Node, r
@@ -78,11 +78,11 @@ func (c census) reports(view *topology.View, ranges []*api.Range) []*wire.Report
 type roll struct {
 	env      shard.Env
 	heard    census
-	contacts map[uint32]*contact
+	contacts map[api.NodeID]*contact
 	started  time.Duration
 	complete bool
 	// unpoked is the nodes yet to be told of the latest news, each once.
-	unpoked []uint32
+	unpoked []api.NodeID
 }
 
 type contact struct {
@@ -98,26 +98,26 @@ type contact struct {
 }
 
 func newRoll(env shard.Env) *roll {
-	r := &roll{env: env, heard: census{}, contacts: map[uint32]*contact{}, started: env.Now()}
+	r := &roll{env: env, heard: census{}, contacts: map[api.NodeID]*contact{}, started: env.Now()}
 	r.announce(env.View())
 	return r
 }
 
-func (r *roll) contact(node uint32) *contact {
+func (r *roll) contact(node api.NodeID) *contact {
 	if r.contacts[node] == nil {
 		r.contacts[node] = &contact{at: r.env.Now()}
 	}
 	return r.contacts[node]
 }
 
-func (r *roll) silence(node uint32) time.Duration { return r.env.Now() - r.contact(node).at }
+func (r *roll) silence(node api.NodeID) time.Duration { return r.env.Now() - r.contact(node).at }
 
 // called reports whether the nodes that are up have had time to say so.
 func (r *roll) called() bool { return r.complete }
 
 func (r *roll) tick(view *topology.View) {
-	maps.DeleteFunc(r.contacts, func(id uint32, _ *contact) bool { return view.Node(id) == nil })
-	maps.DeleteFunc(r.heard, func(id uint32, _ Heard) bool { return view.Node(id) == nil || r.silence(id) >= downAfter })
+	maps.DeleteFunc(r.contacts, func(id api.NodeID, _ *contact) bool { return view.Node(id) == nil })
+	maps.DeleteFunc(r.heard, func(id api.NodeID, _ Heard) bool { return view.Node(id) == nil || r.silence(id) >= downAfter })
 	r.complete = r.complete || r.env.Now()-r.started >= rollCall ||
 		every(view.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE || r.heard.up(n.Id) })
 }
@@ -126,7 +126,7 @@ func (r *roll) tick(view *topology.View) {
 func current(n *api.Node) bool { return n != nil && n.State != api.Node_REPLACED }
 
 // admit counts a node as up from the moment that it joins.
-func (r *roll) admit(node uint32, run uint64) {
+func (r *roll) admit(node api.NodeID, run uint64) {
 	r.contact(node).run = run
 	r.heard[node] = Heard{}
 }

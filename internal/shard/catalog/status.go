@@ -12,17 +12,17 @@ import (
 // Status describes a cluster by what its nodes say, keyed by node id. Those
 // that say nothing are down. A node uses it while the catalog cannot answer.
 // Emptied are the nodes that are down, but whose processes run on other disks.
-func Status(view *topology.View, catalogUp bool, heard map[uint32]Heard, emptied ...uint32) *api.StatusReply {
+func Status(view *topology.View, catalogUp bool, heard map[api.NodeID]Heard, emptied ...api.NodeID) *api.StatusReply {
 	return census(heard).status(view, catalogUp, emptied...)
 }
 
-func (c census) status(view *topology.View, catalogUp bool, emptied ...uint32) *api.StatusReply {
+func (c census) status(view *topology.View, catalogUp bool, emptied ...api.NodeID) *api.StatusReply {
 	status := &api.StatusReply{Cluster: view.Cluster, CatalogUp: catalogUp, Format: view.Format}
-	leaders := map[uint32]uint32{}
+	leaders := map[api.NodeID]uint32{}
 	for _, s := range view.Shards() {
 		leader, report := c.leader(s)
 		leaders[leader]++
-		var awaited []uint32
+		var awaited []api.NodeID
 		for _, m := range s.Members {
 			awaited = append(awaited, c.report(m.Node, s.Id).GetWaitingFor()...)
 		}

@@ -244,7 +244,7 @@ func TestUniqueRebuildWaitsForTheOldBuildToRetire(t *testing.T) {
 
 func TestHotValuesAreFrozenAndSurviveARebuild(t *testing.T) {
 	w := worldWithOrders(t, 5)
-	w.serve = func(id uint32, _ *wire.Request) *wire.Reply {
+	w.serve = func(id api.ShardID, _ *wire.Request) *wire.Reply {
 		if id%2 == 0 {
 			return unavailable()
 		}
@@ -281,7 +281,7 @@ func TestDeclaredSpreadGoesToTheFirstBucket(t *testing.T) {
 	}
 	w.refused(declare(9), api.Error_INVALID)
 	w.refused(declare(4), api.Error_UNAVAILABLE)
-	w.serve = func(id uint32, req *wire.Request) *wire.Reply {
+	w.serve = func(id api.ShardID, req *wire.Request) *wire.Reply {
 		if s := req.GetSpread(); s.Width != 4 || id != schema.BucketShard(w.orders().Indexes[0].Ranges, s.Value, 0) {
 			t.Errorf("shard %d was sent %v", id, req)
 		}

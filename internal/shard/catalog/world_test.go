@@ -32,13 +32,13 @@ type world struct {
 	space   kv.Space
 	machine *machine
 	leader  shard.Leader
-	term    uint64
+	term    api.Term
 
 	nodes []*fakeNode // by id, from 1
 	// tamper may change what a shard reports.
 	tamper func(*api.Shard, *wire.Report)
 	// serve answers the catalog's calls to other shards.
-	serve func(shard uint32, req *wire.Request) *wire.Reply
+	serve func(shard api.ShardID, req *wire.Request) *wire.Reply
 	// unruly has the network lose, delay and repeat the agents' calls.
 	unruly            bool
 	heartbeats, bytes int
@@ -52,7 +52,7 @@ type event struct {
 func newWorld(t testing.TB, nodes int) *world {
 	w := &world{TB: t, rng: rand.New(rand.NewPCG(1, 2)), space: memkv.New().Space(1)}
 	w.tamper = func(*api.Shard, *wire.Report) {}
-	w.serve = func(uint32, *wire.Request) *wire.Reply { return unavailable() }
+	w.serve = func(api.ShardID, *wire.Request) *wire.Reply { return unavailable() }
 	var founders []*api.Node
 	var runs []uint64
 	for i := range nodes {
@@ -191,7 +191,7 @@ func (e env) Tell(to shard.Address, req *wire.Request) { e.tell(0, to, req) }
 
 func (n *fakeNode) Tell(to shard.Address, req *wire.Request) { n.tell(n.node.Id, to, req) }
 
-func (w *world) tell(from uint32, to shard.Address, req *wire.Request) {
+func (w *world) tell(from api.NodeID, to shard.Address, req *wire.Request) {
 	w.after(time.Millisecond, func() {
 		if a := w.nodes[to.Node-1].agent; a != nil {
 			a.Serve(shard.NewRequest(req, shard.Address{Node: from}, 0, nil))
@@ -201,10 +201,10 @@ func (w *world) tell(from uint32, to shard.Address, req *wire.Request) {
 
 type term struct {
 	env
-	number uint64
+	number api.Term
 }
 
-func (t *term) Number() uint64              { return t.number }
+func (t *term) Number() api.Term            { return t.number }
 func (t *term) View() *topology.View        { return t.nodes[0].view }
 func (t *term) Background(job func(func())) { job(func() {}) }
 
@@ -223,7 +223,7 @@ func (t *term) Propose(command []byte, done func(any)) {
 	t.Confirm(func() { done(t.machine.Apply(command)) })
 }
 
-func (t *term) Call(id uint32, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+func (t *term) Call(id api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	t.Confirm(func() { done(t.serve(id, req)) })
 }
 
@@ -259,7 +259,7 @@ func (n *fakeNode) ViewSaved(*topology.View)    {}
 func (n *fakeNode) Incarnation() uint64         { return n.incarnation }
 func (n *fakeNode) Offload(work, done func())   { work(); n.after(time.Millisecond, done) }
 
-func (n *fakeNode) Call(_ uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (n *fakeNode) Call(_ api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	caller := n.agent
 	call := shard.NewRequest(req, shard.Address{}, 0, func(reply *wire.Reply) {
 		if n.agent == caller {
@@ -293,7 +293,7 @@ func (n *fakeNode) Reports() (reports []*wire.Report, replicas int) {
 }
 
 // lead returns the node that leads a shard, and what it reports when all goes well.
-func (n *fakeNode) lead(s *api.Shard) (leader uint32, r *wire.Report) {
+func (n *fakeNode) lead(s *api.Shard) (leader api.NodeID, r *wire.Report) {
 	r = &wire.Report{Shard: s.Id, Term: 1, SettledVersion: s.Version}
 	voters := 0
 	for _, m := range s.Members {
@@ -332,7 +332,7 @@ func (n *fakeNode) lead(s *api.Shard) (leader uint32, r *wire.Report) {
 	return leader, r
 }
 
-func member(s *api.Shard, node uint32) *api.Member {
+func member(s *api.Shard, node api.NodeID) *api.Member {
 	for _, m := range s.Members {
 		if m.Node == node {
 			return m

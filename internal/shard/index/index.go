@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"io"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/hotspot"
@@ -53,14 +54,14 @@ type machine struct {
 }
 
 // Open makes an index shard's machine.
-func Open(id uint32, space kv.Space, saved []byte, options Options) shard.Machine {
+func Open(id api.ShardID, space kv.Space, saved []byte, options Options) shard.Machine {
 	options.HotRate = cmp.Or(options.HotRate, options.MaxChangesPerSecond/2, hotspot.DefaultHotRate)
 	options.HotReads = cmp.Or(options.HotReads, hotspot.DefaultHotReads)
 	options.MaxBucketRows = cmp.Or(options.MaxBucketRows, schema.MaxLimit)
 	return &machine{replicated: state.Open(id, space, saved, options.CacheBytes), options: options}
 }
 
-func (m *machine) Begin(uint64) {}
+func (m *machine) Begin(api.Term) {}
 
 func (m *machine) Apply(command []byte) any { return m.replicated.Apply(command) }
 

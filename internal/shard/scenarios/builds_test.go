@@ -87,7 +87,7 @@ func TestABuildResumesThroughCrashesOnBothSides(t *testing.T) {
 	for round := 0; !orders.covered(); round++ {
 		s.expect(round < 1000, "the build makes no progress")
 		s.Run(50*time.Millisecond - s.Now()%(50*time.Millisecond) + time.Duration(round*7%40)*time.Microsecond)
-		s.Shard(11 + uint32(round)%7).FailOver()
+		s.Shard(api.ShardID(11 + uint32(round)%7)).FailOver()
 	}
 	orders.finish().list().shows(ids...)
 }

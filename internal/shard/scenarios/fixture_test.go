@@ -33,7 +33,7 @@ type scenario struct {
 	*shardtest.Stage
 	t         *testing.T
 	table     *api.Table
-	lastShard uint32
+	lastShard api.ShardID
 	scanned   int // bytes that index shards have scanned
 	// Shards that start from now on get these.
 	baseOptions  base.Options
@@ -46,7 +46,7 @@ func begin(t *testing.T, options ...func(*scenario)) *scenario {
 	for _, option := range options {
 		option(s)
 	}
-	s.Stage = shardtest.New(t, func(id uint32, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+	s.Stage = shardtest.New(t, func(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 		if kind == api.Shard_BASE {
 			return base.Open(id, space, state, s.baseOptions)
 		}
@@ -162,8 +162,8 @@ func (c *call) waits(d time.Duration) *call {
 	return c
 }
 
-func (c *call) token() string   { return c.succeeds().reply.GetWrite().Token }
-func (c *call) version() uint64 { return c.succeeds().reply.GetWrite().Version }
+func (c *call) token() string    { return c.succeeds().reply.GetWrite().Token }
+func (c *call) version() api.LSN { return c.succeeds().reply.GetWrite().Version }
 
 func (c *call) ids() (ids []string) {
 	c.t.Helper()
@@ -241,7 +241,7 @@ func (s *scenario) define(def *api.IndexDefinition) build {
 	for i := range starts {
 		starts[i] = math.MaxUint64 / uint64(len(starts)) * uint64(i)
 	}
-	x := &api.Index{Build: uint32(len(s.table.Indexes) + 1), Name: def.Partition[0], Definition: def, Ranges: s.ranges(starts...)}
+	x := &api.Index{Build: api.BuildID(len(s.table.Indexes) + 1), Name: def.Partition[0], Definition: def, Ranges: s.ranges(starts...)}
 	s.table.Indexes = append(s.table.Indexes, x)
 	return build{s, x}
 }

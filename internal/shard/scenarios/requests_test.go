@@ -52,7 +52,7 @@ func TestNoTryTakesEffectAfterARetryWasAnswered(t *testing.T) {
 	for name, answered := range map[string][]bool{"the retry wrote": {true}, "the first try wrote": {false, true}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, shortRetention)
-			var version uint64
+			var version api.LSN
 			for _, retry := range answered {
 				version = s.write("ann", try(putOf("ann", `"n":1`), retry)).version()
 			}

@@ -17,7 +17,7 @@ import (
 
 // Shard is a log, its leader, and a follower that is never behind.
 type Shard struct {
-	ID uint32
+	ID api.ShardID
 	// View, if set, is what the shard sees instead of the newest catalog.
 	View *topology.View
 	// Suspended is how much further its wall clock has run than its monotonic one.
@@ -30,7 +30,7 @@ type Shard struct {
 	stage    *Stage
 	kind     api.Shard_Kind
 	log      []func(shard.Machine) any
-	terms    uint64
+	terms    api.Term
 	leader   *term // nil between a crash and an election
 	follower *replica
 	reader   shard.Reader // the follower's
@@ -74,7 +74,7 @@ func (sh *Shard) Elect() {
 	sh.abandonProposals()
 	sh.terms++
 	number := sh.terms
-	t := &term{env: env{Shard: sh, node: uint32(number)}, number: number, replica: sh.restore()}
+	t := &term{env: env{Shard: sh, node: api.NodeID(number)}, number: number, replica: sh.restore()}
 	if old := sh.leader; old != nil {
 		sh.compare(old.replica, t.replica)
 	}
@@ -215,7 +215,7 @@ func (f following) Barrier(req *shard.Request, done func()) {
 // env is the world as one replica sees it.
 type env struct {
 	*Shard
-	node uint32 // each term's leader has its own
+	node api.NodeID // each term's leader has its own
 	dead bool
 }
 
@@ -242,7 +242,7 @@ func (e *env) After(d time.Duration, f func()) {
 }
 
 // Call repeats a request only after a failover. If the test loses it, it times out.
-func (e *env) Call(to uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	callee, finished := e.stage.shards[to], false
 	finish := func(reply *wire.Reply) {
 		if !finished && !e.dead {
@@ -282,11 +282,11 @@ type term struct {
 	env
 	*replica
 	shard.Leader
-	number uint64
+	number api.Term
 	served []*shard.Request
 }
 
-func (t *term) Number() uint64 { return t.number }
+func (t *term) Number() api.Term { return t.number }
 
 func (t *term) tick() {
 	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {

@@ -38,7 +38,7 @@ const (
 type Step struct {
 	Kind Kind
 	// From is the shard that began it. To is the shard asked, also in an Answer.
-	From, To uint32
+	From, To api.ShardID
 	// Request is set for Send and Answer, Reply for Answer, and Command for Commit.
 	Request *wire.Request
 	Reply   *wire.Reply
@@ -57,7 +57,7 @@ type Stage struct {
 	open   shard.Opener
 	rand   *rand.Rand
 	view   *topology.View
-	shards map[uint32]*Shard
+	shards map[api.ShardID]*Shard
 
 	now     time.Duration
 	timers  []timer // by time
@@ -72,7 +72,7 @@ type timer struct {
 
 // New makes an empty stage.
 func New(t testing.TB, open shard.Opener) *Stage {
-	return &Stage{t: t, open: open, rand: rand.New(rand.NewPCG(1, 2)), view: &topology.View{}, shards: map[uint32]*Shard{}, now: time.Second}
+	return &Stage{t: t, open: open, rand: rand.New(rand.NewPCG(1, 2)), view: &topology.View{}, shards: map[api.ShardID]*Shard{}, now: time.Second}
 }
 
 // Publish makes a table the catalog's newest version of it, and starts its new shards.
@@ -80,7 +80,7 @@ func (s *Stage) Publish(table *api.Table) {
 	table = table.CloneVT()
 	table.Version = s.view.Version + 1
 	delta := &api.Delta{Cluster: 1, Since: s.view.Version, Version: table.Version, Tables: []*api.Table{table}}
-	list := func(kind api.Shard_Kind, build uint32, ranges []*api.Range) {
+	list := func(kind api.Shard_Kind, build api.BuildID, ranges []*api.Range) {
 		for _, r := range ranges {
 			delta.Shards = append(delta.Shards, &api.Shard{Id: r.Shard, Kind: kind, Table: table.Id, Build: build})
 		}
@@ -102,7 +102,7 @@ func (s *Stage) Publish(table *api.Table) {
 func (s *Stage) View() *topology.View { return s.view }
 
 // Shard returns a shard that has been published.
-func (s *Stage) Shard(id uint32) *Shard { return s.shards[id] }
+func (s *Stage) Shard(id api.ShardID) *Shard { return s.shards[id] }
 
 // Now returns the stage's time.
 func (s *Stage) Now() time.Duration { return s.now }

@@ -13,7 +13,7 @@ const maxLooks = 8
 
 // reading is some records of one base shard, at one LSN.
 type reading struct {
-	lsn     uint64
+	lsn     api.LSN
 	records map[string]*wire.Expected
 }
 
@@ -25,7 +25,7 @@ func newReading(reply *wire.ExpectReply) reading {
 	return r
 }
 
-func (s *step) readRecords(ctx context.Context, source uint32, entries []*wire.Digest) (reading, error) {
+func (s *step) readRecords(ctx context.Context, source api.ShardID, entries []*wire.Digest) (reading, error) {
 	ask := &wire.Expect{}
 	for _, e := range entries {
 		ask.Keys = append(ask.Keys, recordKey(e))
@@ -37,7 +37,7 @@ func (s *step) readRecords(ctx context.Context, source uint32, entries []*wire.D
 	return newReading(reply), nil
 }
 
-func (r reading) version(e *wire.Digest) uint64 { return r.records[string(recordKey(e))].Version }
+func (r reading) version(e *wire.Digest) api.LSN { return r.records[string(recordKey(e))].Version }
 
 // expected returns the entry that should be in e's place, or nil.
 func (r reading) expected(e *wire.Digest) *wire.Digest {
@@ -60,8 +60,8 @@ func difference(want, have *wire.Digest) (_ api.Drift_Kind, differs bool) {
 
 // judge reports those of one source's suspects that are drift, of the kinds sought.
 // First is the first of the package comment's three steps.
-func (s *step) judge(ctx context.Context, source uint32, suspects []*wire.Digest, first reading, sought func(api.Drift_Kind) bool) error {
-	return eachGroup(ctx, suspects, (*wire.Digest).GetShard, func(ctx context.Context, shard uint32, suspects []*wire.Digest) (err error) {
+func (s *step) judge(ctx context.Context, source api.ShardID, suspects []*wire.Digest, first reading, sought func(api.Drift_Kind) bool) error {
+	return eachGroup(ctx, suspects, (*wire.Digest).GetShard, func(ctx context.Context, shard api.ShardID, suspects []*wire.Digest) (err error) {
 		for look, before := 0, first; look < maxLooks && len(suspects) > 0; look++ {
 			if suspects, before, err = s.look(ctx, source, shard, suspects, before, sought); err != nil {
 				return err
@@ -75,7 +75,7 @@ func (s *step) judge(ctx context.Context, source uint32, suspects []*wire.Digest
 }
 
 // look takes the other two steps. It returns the suspects whose records moved, with their new reading.
-func (s *step) look(ctx context.Context, source, shard uint32, suspects []*wire.Digest, before reading, sought func(api.Drift_Kind) bool) (moved []*wire.Digest, after reading, err error) {
+func (s *step) look(ctx context.Context, source, shard api.ShardID, suspects []*wire.Digest, before reading, sought func(api.Drift_Kind) bool) (moved []*wire.Digest, after reading, err error) {
 	ask := &wire.Inspect{Source: source, Lsn: before.lsn}
 	for _, e := range suspects {
 		ask.Keys = append(ask.Keys, e.Key)

@@ -17,15 +17,15 @@ type script struct {
 	t       *testing.T
 	records []state
 	entries []*wire.Digest
-	lastLSN uint64
+	lastLSN api.LSN
 }
 
 type state struct {
-	lsn, version uint64
+	lsn, version api.LSN
 	entry        *wire.Digest
 }
 
-func entry(fields, version uint64) *wire.Digest {
+func entry(fields uint64, version api.LSN) *wire.Digest {
 	return &wire.Digest{Shard: indexShard, Key: []byte("vk"), RecordAt: 1, Fields: fields, Version: version}
 }
 
@@ -44,7 +44,7 @@ func (s *script) View() *topology.View {
 	}}})
 }
 
-func (s *script) Call(_ uint32, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+func (s *script) Call(_ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	if ask := req.GetInspect(); ask != nil {
 		if ask.Lsn != s.lastLSN {
 			s.t.Errorf("the entry was read after LSN %d, and the record at %d", ask.Lsn, s.lastLSN)
@@ -65,11 +65,11 @@ func (s *script) Call(_ uint32, req *wire.Request, _ time.Duration, done func(*w
 
 func TestOnlyWhatSurvivesASecondLookIsDrift(t *testing.T) {
 	var restless []state
-	for lsn := uint64(1); lsn <= 2*maxLooks; lsn++ {
+	for lsn := api.LSN(1); lsn <= 2*maxLooks; lsn++ {
 		restless = append(restless, state{lsn, lsn, entry(1, 0)})
 	}
 	for name, test := range map[string]struct {
-		shard   uint32
+		shard   api.ShardID
 		records []state
 		entries []*wire.Digest
 		want    string
@@ -115,7 +115,7 @@ func TestAnUnindexableRecordIsDriftThatNoRepairMends(t *testing.T) {
 
 type unindexable struct{ *script }
 
-func (unindexable) Call(_ uint32, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+func (unindexable) Call(_ api.ShardID, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	records := []*wire.Expected{{Key: []byte("k"), Version: 1, Unindexable: "a list"}}
 	done(&wire.Reply{Result: &wire.Reply_Expect{Expect: &wire.ExpectReply{Records: records}}})
 }

@@ -25,7 +25,7 @@ type CheckSpan func(context.Context, *api.CheckReplicasRequest) (*api.CheckRepli
 
 // Replicas runs a consistency check of whole shards, and tells found, one call at a time, the sum of
 // each shard's spans. A shard that cannot be checked keeps no other from it, and one that is dropped is left out.
-func Replicas(ctx context.Context, check CheckSpan, shards []uint32, found func(shard uint32, sum *api.CheckReplicasReply)) error {
+func Replicas(ctx context.Context, check CheckSpan, shards []api.ShardID, found func(shard api.ShardID, sum *api.CheckReplicasReply)) error {
 	var (
 		work     errgroup.Group
 		mu       sync.Mutex
@@ -51,8 +51,10 @@ func Replicas(ctx context.Context, check CheckSpan, shards []uint32, found func(
 	return errors.Join(failures...)
 }
 
-func checkShard(ctx context.Context, check CheckSpan, shard uint32) (*api.CheckReplicasReply, error) {
-	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(append(a, b...)))) }
+func checkShard(ctx context.Context, check CheckSpan, shard api.ShardID) (*api.CheckReplicasReply, error) {
+	union := func(a, b []api.NodeID) []api.NodeID {
+		return slices.Compact(slices.Sorted(slices.Values(append(a, b...))))
+	}
 	sum := &api.CheckReplicasReply{}
 	for req := (&api.CheckReplicasRequest{Shard: shard}); ; {
 		bounded, cancel := context.WithTimeout(ctx, spanTimeout)

@@ -24,7 +24,7 @@ const (
 // Host is what a step needs of its node.
 type Host interface {
 	View() *topology.View
-	Call(shard uint32, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 }
 
 type step struct {
@@ -67,10 +67,10 @@ func (s *step) checkEntries(ctx context.Context) error {
 		return err
 	}
 	s.reply.Checked, s.reply.Cursor = uint32(len(found.Entries)), found.Next
-	sourceOf := func(e *wire.Digest) uint32 {
+	sourceOf := func(e *wire.Digest) api.ShardID {
 		return schema.RecordShard(s.table, recordKey(e))
 	}
-	return eachGroup(ctx, found.Entries, sourceOf, func(ctx context.Context, source uint32, entries []*wire.Digest) error {
+	return eachGroup(ctx, found.Entries, sourceOf, func(ctx context.Context, source api.ShardID, entries []*wire.Digest) error {
 		records, err := s.readRecords(ctx, source, entries)
 		if err != nil {
 			return err
@@ -102,7 +102,7 @@ func (s *step) checkRecords(ctx context.Context) error {
 }
 
 // report notes drift, after repairing it if that was asked for.
-func (s *step) report(ctx context.Context, source uint32, entry *wire.Digest, kind api.Drift_Kind) error {
+func (s *step) report(ctx context.Context, source api.ShardID, entry *wire.Digest, kind api.Drift_Kind) error {
 	fields := slices.Concat(s.index.Definition.Partition, s.index.Definition.Sort)
 	drift := &api.Drift{
 		Kind: kind, IndexShard: entry.Shard,
@@ -122,7 +122,7 @@ func (s *step) report(ctx context.Context, source uint32, entry *wire.Digest, ki
 	return nil
 }
 
-func (s *step) expect(ctx context.Context, source uint32, ask *wire.Expect) (*wire.ExpectReply, error) {
+func (s *step) expect(ctx context.Context, source api.ShardID, ask *wire.Expect) (*wire.ExpectReply, error) {
 	ask.Build = s.Build
 	reply, err := s.call(ctx, source, &wire.Request{Op: &wire.Request_Expect{Expect: ask}})
 	if err != nil {
@@ -131,7 +131,7 @@ func (s *step) expect(ctx context.Context, source uint32, ask *wire.Expect) (*wi
 	return reply.GetExpect(), nil
 }
 
-func (s *step) inspect(ctx context.Context, shard uint32, ask *wire.Inspect) (*wire.InspectReply, error) {
+func (s *step) inspect(ctx context.Context, shard api.ShardID, ask *wire.Inspect) (*wire.InspectReply, error) {
 	reply, err := s.call(ctx, shard, &wire.Request{Op: &wire.Request_Inspect{Inspect: ask}})
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (s *step) inspect(ctx context.Context, shard uint32, ask *wire.Inspect) (*w
 }
 
 // call says UNAVAILABLE for whatever may pass, which has the client take the step again.
-func (s *step) call(ctx context.Context, shard uint32, req *wire.Request) (*wire.Reply, *api.Error) {
+func (s *step) call(ctx context.Context, shard api.ShardID, req *wire.Request) (*wire.Reply, *api.Error) {
 	replies := make(chan *wire.Reply, 1)
 	s.host.Call(shard, req, callTimeout, func(reply *wire.Reply) { replies <- reply })
 	select {
@@ -161,8 +161,8 @@ func (s *step) call(ctx context.Context, shard uint32, req *wire.Request) (*wire
 }
 
 // eachGroup sorts entries by a shard, and calls do for each shard, several at once.
-func eachGroup(ctx context.Context, entries []*wire.Digest, shardOf func(*wire.Digest) uint32, do func(context.Context, uint32, []*wire.Digest) error) error {
-	groups := map[uint32][]*wire.Digest{}
+func eachGroup(ctx context.Context, entries []*wire.Digest, shardOf func(*wire.Digest) api.ShardID, do func(context.Context, api.ShardID, []*wire.Digest) error) error {
+	groups := map[api.ShardID][]*wire.Digest{}
 	for _, e := range entries {
 		shard := shardOf(e)
 		groups[shard] = append(groups[shard], e)

@@ -48,11 +48,11 @@ const (
 // Identity says whose a directory is. Cluster and Node are 0 while it is blank.
 type Identity struct {
 	// Format is the newest data format that anything in the directory may be in.
-	Format  uint32 `json:"format"`
-	Name    string `json:"name"`
-	Store   uint64 `json:"store,string"`
-	Cluster uint64 `json:"cluster,string"`
-	Node    uint32 `json:"node"`
+	Format  uint32     `json:"format"`
+	Name    string     `json:"name"`
+	Store   uint64     `json:"store,string"`
+	Cluster uint64     `json:"cluster,string"`
+	Node    api.NodeID `json:"node"`
 	// Checksum is that of the other fields.
 	Checksum uint64 `json:"checksum,string"`
 }
@@ -108,7 +108,7 @@ func (f *Dir) DataDir() string { return f.path(dataDir) }
 func (f *Dir) DamagedDir() string { return f.path(damagedDir) }
 
 // Join makes the directory a cluster's for good. Its view, log and data must exist.
-func (f *Dir) Join(cluster uint64, node uint32) error {
+func (f *Dir) Join(cluster uint64, node api.NodeID) error {
 	f.Cluster, f.Node = cluster, node
 	return f.saveIdentity()
 }

@@ -131,7 +131,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 
 // verify asks the store itself for what no query can show: entries that are
 // left over, but hidden by a check on read.
-func (w *Workload) verify(ctx context.Context, x *api.IndexStatusReply, shard uint32) error {
+func (w *Workload) verify(ctx context.Context, x *api.IndexStatusReply, shard api.ShardID) error {
 	for req := (&api.VerifyRequest{Table: x.Table, Build: x.Index.Build, Shard: shard}); ; {
 		step, cancel := context.WithTimeout(ctx, settleTimeout)
 		reply, err := w.Admin().Verify(step, req)

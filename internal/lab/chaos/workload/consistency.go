@@ -12,20 +12,20 @@ import (
 
 // ExpectDifference says that a fault has altered a replica of a shard on purpose.
 // A difference anywhere else is a bug, even though the cluster mends it.
-func (w *Workload) ExpectDifference(shard uint32) { w.altered.Store(shard, true) }
+func (w *Workload) ExpectDifference(shard api.ShardID) { w.altered.Store(shard, true) }
 
 // ExpectsDifference reports whether ExpectDifference was called.
-func (w *Workload) ExpectsDifference(shard uint32) bool {
+func (w *Workload) ExpectsDifference(shard api.ShardID) bool {
 	_, ok := w.altered.Load(shard)
 	return ok
 }
 
 // CompareReplicas returns once all voters of the shards have been found alike, after any repair.
-func (w *Workload) CompareReplicas(ctx context.Context, shards ...uint32) error {
+func (w *Workload) CompareReplicas(ctx context.Context, shards ...api.ShardID) error {
 	var unexpected []error
 	err := Await(ctx, func(ctx context.Context) error {
 		var doubts []error
-		failure := verify.Replicas(ctx, w.Admin().CheckReplicas, slices.Clone(shards), func(shard uint32, sum *api.CheckReplicasReply) {
+		failure := verify.Replicas(ctx, w.Admin().CheckReplicas, slices.Clone(shards), func(shard api.ShardID, sum *api.CheckReplicasReply) {
 			switch {
 			case sum.Differs() && !w.ExpectsDifference(shard):
 				unexpected = append(unexpected, fmt.Errorf("the replicas of shard %d differ: %v", shard, sum))
@@ -33,7 +33,7 @@ func (w *Workload) CompareReplicas(ctx context.Context, shards ...uint32) error 
 				doubts = append(doubts, fmt.Errorf("the replicas of shard %d are not known to be alike: %v", shard, sum))
 				return
 			}
-			shards = slices.DeleteFunc(shards, func(other uint32) bool { return other == shard })
+			shards = slices.DeleteFunc(shards, func(other api.ShardID) bool { return other == shard })
 		})
 		return errors.Join(append(doubts, failure)...)
 	})
@@ -46,7 +46,7 @@ func (w *Workload) auditReplicas(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var shards []uint32
+	var shards []api.ShardID
 	for _, s := range status.Shards {
 		shards = append(shards, s.Shard.Id)
 		if s.Consistency.GetDifferences() > 0 && !w.ExpectsDifference(s.Shard.Id) {

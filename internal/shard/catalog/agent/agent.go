@@ -67,7 +67,7 @@ type agent struct {
 	due, earliest time.Duration
 	poked         bool
 	// strangers are the nodes last met that the view did not list.
-	strangers []uint32
+	strangers []api.NodeID
 
 	saved    uint64
 	saving   bool
@@ -99,7 +99,7 @@ func (a *agent) Serve(r *shard.Request) {
 // compareEras hears from a catalog that this node does not report to. An operator may have given up
 // each side of a partition on the other. The two cannot be merged, so the side that gave up fewer
 // replicas goes on. The stores of the other are set aside whole, and their nodes join it.
-func (a *agent) compareEras(from uint32, eras []uint64) {
+func (a *agent) compareEras(from api.NodeID, eras []uint64) {
 	switch view := a.env.View(); {
 	case !view.Forked(eras):
 		if len(eras) > len(view.Eras()) {
@@ -123,7 +123,7 @@ func (a *agent) readRequest() *wire.CatalogRequest {
 	return &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: a.env.View().Version}}}
 }
 
-func (a *agent) Met(node uint32) {
+func (a *agent) Met(node api.NodeID) {
 	if !slices.Contains(a.strangers, node) {
 		a.strangers = append(a.strangers[max(len(a.strangers)+1-maxStrangers, 0):], node)
 	}
@@ -140,7 +140,7 @@ func (a *agent) askAround() {
 	}
 }
 
-func (a *agent) tell(node uint32, request *wire.CatalogRequest) {
+func (a *agent) tell(node api.NodeID, request *wire.CatalogRequest) {
 	a.env.Tell(shard.Address{Node: node}, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}})
 }
 
@@ -215,7 +215,7 @@ func (a *agent) learn(delta *api.Delta) {
 		return
 	}
 	a.env.SetView(view)
-	a.strangers = slices.DeleteFunc(a.strangers, func(node uint32) bool { return view.Node(node) != nil })
+	a.strangers = slices.DeleteFunc(a.strangers, func(node api.NodeID) bool { return view.Node(node) != nil })
 	if view.Node(a.Node.Id) == nil {
 		a.expel()
 	}
@@ -236,7 +236,7 @@ func (a *agent) save() {
 }
 
 // changes compares two lists of reports, both by shard id.
-func changes(old, now []*wire.Report) (changed []*wire.Report, ended []uint32) {
+func changes(old, now []*wire.Report) (changed []*wire.Report, ended []api.ShardID) {
 	for _, r := range now {
 		for len(old) > 0 && old[0].Shard < r.Shard {
 			ended, old = append(ended, old[0].Shard), old[1:]

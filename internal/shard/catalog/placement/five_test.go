@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // checkSpread holds every shard to its number of replicas, and each zone to its part of them.
@@ -37,7 +39,7 @@ func TestShardsGoToFiveReplicasAndBack(t *testing.T) {
 			c.settle()
 			c.checkSpread(5, size[1])
 
-			first := uint32(len(c.shards) + 1)
+			first := api.ShardID(len(c.shards) + 1)
 			for _, s := range c.plan().Place(first, 64, 5) {
 				s.Group = uint64(first)
 				c.shards = append(c.shards, s)

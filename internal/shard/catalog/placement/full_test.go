@@ -3,11 +3,13 @@ package placement
 import (
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 func TestAFullNodeGivesButDoesNotTake(t *testing.T) {
 	c := newCluster(t, 4, 1, 30)
-	held := func(id uint32) int {
+	held := func(id api.NodeID) int {
 		return len(slices.DeleteFunc(slices.Clone(c.shards), func(s Shard) bool { return !slices.Contains(s.Staying, id) }))
 	}
 	c.settle()

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // A copy takes disk and network from its sender and its receiver, so few run
@@ -17,10 +19,10 @@ const (
 
 // Change is one step for one shard. Each of its nodes may be zero, for none.
 type Change struct {
-	Shard uint32
+	Shard api.ShardID
 	// The replica on Remove is to leave, once the new one on Add, if any, has caught up.
-	Add, Remove uint32
-	Preferred   uint32
+	Add, Remove api.NodeID
+	Preferred   api.NodeID
 }
 
 // Changes returns the steps to start now, most urgent first. It returns none

@@ -17,6 +17,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // Replicas is how many replicas a shard has, given as many nodes, unless it asks for more.
@@ -33,7 +35,7 @@ const (
 
 // Node is a place for replicas. Its id is not zero.
 type Node struct {
-	ID   uint32
+	ID   api.NodeID
 	Zone string
 	Up   bool
 	// Emptying nodes are to give up all that they hold.
@@ -46,17 +48,17 @@ type Node struct {
 
 // Shard is where a shard is now, and how it is doing.
 type Shard struct {
-	ID uint32
+	ID api.ShardID
 	// Group is the same for the shards of one table, or of one index. The
 	// catalog's is zero.
 	Group uint64
 	// Replicas is how many it is to have, or zero for the usual number.
 	Replicas int
 	// Staying includes Joining. A node in Leaving cannot take a new replica yet.
-	Staying, Joining, Leaving []uint32
-	Preferred                 uint32
+	Staying, Joining, Leaving []api.NodeID
+	Preferred                 api.NodeID
 	// Leader is the node that leads now, or zero.
-	Leader  uint32
+	Leader  api.NodeID
 	Healthy int
 }
 
@@ -92,7 +94,7 @@ func (n *node) evicts(s *shard) bool { return n.Emptying || n.reserved && !s.gro
 func (n *node) keeps(s *shard) bool { return n.Up && !n.evicts(s) }
 
 type shard struct {
-	id               uint32
+	id               api.ShardID
 	group            *group
 	wanted           int
 	staying, leaving []*node
@@ -119,7 +121,7 @@ type group struct {
 func New(nodes []Node, shards []Shard) *Plan {
 	p := &Plan{}
 	byID := p.addNodes(nodes)
-	find := func(ids []uint32) (found []*node) {
+	find := func(ids []api.NodeID) (found []*node) {
 		for _, id := range ids {
 			found = append(found, byID[id])
 		}
@@ -167,8 +169,8 @@ func (p *Plan) reserve(nodes []*node) {
 	}
 }
 
-func (p *Plan) addNodes(nodes []Node) map[uint32]*node {
-	byID := make(map[uint32]*node, len(nodes))
+func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
+	byID := make(map[api.NodeID]*node, len(nodes))
 	zones, openZones := map[string]int{}, map[string]bool{}
 	for i, in := range nodes {
 		if _, ok := zones[in.Zone]; !ok {
@@ -192,7 +194,7 @@ func (p *Plan) addGroup(catalog bool) *group {
 	return g
 }
 
-func (p *Plan) addShard(id uint32, g *group, replicas int) *shard {
+func (p *Plan) addShard(id api.ShardID, g *group, replicas int) *shard {
 	s := &shard{id: id, group: g, wanted: cmp.Or(replicas, Replicas)}
 	g.shards = append(g.shards, s)
 	p.shards = append(p.shards, s)
@@ -201,12 +203,12 @@ func (p *Plan) addShard(id uint32, g *group, replicas int) *shard {
 
 // Place finds nodes for a new group of shards, numbered from first. It needs
 // one node that is up and not emptying, and uses fewer than it is asked for if it must.
-func (p *Plan) Place(first uint32, count, replicas int) []Shard {
+func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
 	g := p.addGroup(false)
 	each := min(replicas, len(p.open))
 	g.fairShare = int32(count * each / len(p.open))
 	for i := range count {
-		s := p.addShard(first+uint32(i), g, replicas)
+		s := p.addShard(first+api.ShardID(i), g, replicas)
 		s.unborn, s.steady = true, true
 		for range each {
 			s.add(p.target(s, nil))
@@ -276,7 +278,7 @@ func (s *shard) breakTie(a, b *node) int {
 }
 
 // scatter is a hash that orders the nodes differently for every shard.
-func scatter(shard, node uint32) uint64 {
+func scatter(shard api.ShardID, node api.NodeID) uint64 {
 	x := (uint64(shard)<<32 | uint64(node)) * 0x9e3779b97f4a7c15
 	return (x ^ x>>32) * 0x9e3779b97f4a7c15
 }

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // quillmart is the shard counts of the main job's tables and indexes.
@@ -25,7 +27,7 @@ func newCluster(t testing.TB, nodes, zones int, groups ...int) *cluster {
 	for i := range nodes {
 		c.addNode(fmt.Sprint("zone", i%zones))
 	}
-	c.shards = []Shard{{ID: 1, Staying: []uint32{1, 2, 3}[:min(nodes, 3)], Preferred: 1}}
+	c.shards = []Shard{{ID: 1, Staying: []api.NodeID{1, 2, 3}[:min(nodes, 3)], Preferred: 1}}
 	for _, count := range groups {
 		c.create(count)
 	}
@@ -33,7 +35,7 @@ func newCluster(t testing.TB, nodes, zones int, groups ...int) *cluster {
 }
 
 func (c *cluster) addNode(zone string) {
-	c.nodes = append(c.nodes, Node{ID: uint32(len(c.nodes) + 1), Zone: zone, Up: true})
+	c.nodes = append(c.nodes, Node{ID: api.NodeID(len(c.nodes) + 1), Zone: zone, Up: true})
 }
 
 func (c *cluster) plan() *Plan {
@@ -56,7 +58,7 @@ func (c *cluster) plan() *Plan {
 }
 
 func (c *cluster) create(count int) {
-	first := uint32(len(c.shards) + 1)
+	first := api.ShardID(len(c.shards) + 1)
 	for _, s := range c.plan().Place(first, count, Replicas) {
 		s.Group = uint64(first)
 		c.shards = append(c.shards, s)
@@ -80,21 +82,21 @@ func (c *cluster) settle() int {
 
 func (c *cluster) apply(changes []Change) {
 	c.Helper()
-	received, all := map[uint32]int{}, 0
+	received, all := map[api.NodeID]int{}, 0
 	for _, change := range changes {
 		s := &c.shards[change.Shard-1]
 		if to := change.Add; to != 0 {
 			if n := c.nodes[to-1]; !n.Up || n.Emptying || slices.Contains(s.Staying, to) || s.Leader == 0 {
 				c.Fatalf("%+v cannot be done to %+v", change, s)
 			}
-			s.Staying = append(slices.DeleteFunc(s.Staying, func(id uint32) bool { return id == change.Remove }), to)
+			s.Staying = append(slices.DeleteFunc(s.Staying, func(id api.NodeID) bool { return id == change.Remove }), to)
 			received[to]++
 			if all++; received[to] > repairsPerNode || all > copiesInAll {
 				c.Fatalf("too many copies at once: %v", received)
 			}
 		}
 		if change.Add == 0 {
-			s.Staying = slices.DeleteFunc(s.Staying, func(id uint32) bool { return id == change.Remove })
+			s.Staying = slices.DeleteFunc(s.Staying, func(id api.NodeID) bool { return id == change.Remove })
 		}
 		if change.Preferred != 0 {
 			s.Preferred = change.Preferred
@@ -104,7 +106,7 @@ func (c *cluster) apply(changes []Change) {
 }
 
 // gap returns how far apart the fullest and the emptiest node of any one zone are.
-func (c *cluster) gap(count map[uint32]int, byZone bool) (gap int) {
+func (c *cluster) gap(count map[api.NodeID]int, byZone bool) (gap int) {
 	zones := map[string][]int{}
 	for _, n := range c.nodes {
 		if !byZone {
@@ -121,12 +123,12 @@ func (c *cluster) gap(count map[uint32]int, byZone bool) (gap int) {
 }
 
 // tally counts replicas and leaders by group and node. Group 0 is all but the catalog.
-func (c *cluster) tally() (replicas, leaders map[uint64]map[uint32]int) {
-	replicas, leaders = map[uint64]map[uint32]int{}, map[uint64]map[uint32]int{}
+func (c *cluster) tally() (replicas, leaders map[uint64]map[api.NodeID]int) {
+	replicas, leaders = map[uint64]map[api.NodeID]int{}, map[uint64]map[api.NodeID]int{}
 	for _, s := range c.shards[1:] {
 		for _, g := range []uint64{0, s.Group} {
 			if replicas[g] == nil {
-				replicas[g], leaders[g] = map[uint32]int{}, map[uint32]int{}
+				replicas[g], leaders[g] = map[api.NodeID]int{}, map[api.NodeID]int{}
 			}
 			leaders[g][s.Preferred]++
 			for _, id := range s.Staying {
@@ -148,7 +150,7 @@ func (c *cluster) checkSafe() {
 		}
 	}
 	for _, s := range c.shards {
-		used, distinct := map[string]bool{}, map[uint32]bool{}
+		used, distinct := map[string]bool{}, map[api.NodeID]bool{}
 		for _, id := range s.Staying {
 			if !c.nodes[id-1].Emptying {
 				used[c.nodes[id-1].Zone], distinct[id] = true, true
@@ -202,7 +204,7 @@ func TestNewNodeTakesItsShareAndLittleMore(t *testing.T) {
 		copies := c.settle()
 		c.checkSafe()
 		replicas, _ := c.tally()
-		share := replicas[0][uint32(len(c.nodes))]
+		share := replicas[0][api.NodeID(len(c.nodes))]
 		c.Logf("%d copies for a share of %d", copies, share)
 		if share == 0 || copies > share+share/5+2 {
 			c.Errorf("%d copies for a share of %d", copies, share)
@@ -267,11 +269,11 @@ func TestTheCatalogsNodesAreEmptiedWhenTheClusterGrowsLarge(t *testing.T) {
 func TestPartnersVary(t *testing.T) {
 	for _, zones := range []int{1, 3} {
 		c := newCluster(t, 9, zones, quillmart...)
-		shared := map[[2]uint32]int{}
+		shared := map[[2]api.NodeID]int{}
 		for _, s := range c.shards {
 			for _, id := range s.Staying {
 				if id != s.Preferred {
-					shared[[2]uint32{s.Preferred, id}]++
+					shared[[2]api.NodeID{s.Preferred, id}]++
 				}
 			}
 		}
@@ -307,7 +309,7 @@ func TestCopiesUnderWayCount(t *testing.T) {
 	for _, change := range c.plan().Changes() {
 		if s := &c.shards[change.Shard-1]; change.Add != 0 {
 			c.apply([]Change{change})
-			s.Joining, s.Leaving = []uint32{change.Add}, []uint32{change.Remove}
+			s.Joining, s.Leaving = []api.NodeID{change.Add}, []api.NodeID{change.Remove}
 		}
 	}
 	c.apply(c.plan().Changes())

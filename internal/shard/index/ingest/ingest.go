@@ -18,6 +18,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/shard/index/topn"
@@ -75,12 +76,12 @@ type Ingester struct {
 // No change in (proposed, received] has a mutation here.
 type source struct {
 	position int
-	shard    uint32
+	shard    api.ShardID
 
-	received uint64 // every change up to here has arrived
-	visible  uint64 // scans reflect every change up to here
-	proposed uint64 // the checkpoint will be here once the queue has drained
-	queued   int    // batches in the queue that are not yet visible
+	received api.LSN // every change up to here has arrived
+	visible  api.LSN // scans reflect every change up to here
+	proposed api.LSN // the checkpoint will be here once the queue has drained
+	queued   int     // batches in the queue that are not yet visible
 	// inStep says that no feed has been missed, so that the source's pushes follow on from what has arrived.
 	inStep bool
 	// behindSince is when the source first said that it has more than it sent, or 0.
@@ -165,7 +166,7 @@ func (in *Ingester) receive(s *source, feed *wire.Feed, fetched *fetchTime) {
 		}
 	case feed.After > s.received: // An earlier feed is missing.
 		s.inStep = false
-	case in.queue.full() || failpoint.SkipAt("index-feed", in.state.ID):
+	case in.queue.full() || failpoint.SkipAt("index-feed", uint32(in.state.ID)):
 		s.inStep = false
 		s.pausedUntil = in.term.Now() + failurePause
 	default:
@@ -197,7 +198,7 @@ func (in *Ingester) accept(s *source, feed *wire.Feed, fetched *fetchTime) {
 // SourceWrites returns the sum of the sources' LSNs, as far as they have arrived. It grows by one with each write to the table.
 func (in *Ingester) SourceWrites() (sum uint64) {
 	for _, s := range in.sources {
-		sum += s.received
+		sum += uint64(s.received)
 	}
 	return sum
 }

@@ -31,13 +31,13 @@ func (w *wait) arrive() {
 
 // waiter waits for one source's LSN.
 type waiter struct {
-	lsn uint64
+	lsn api.LSN
 	// fetchesSent is the Ingester's, as of when the waiter came.
 	fetchesSent uint64
 	*wait
 }
 
-func compareLSN(w waiter, lsn uint64) int {
+func compareLSN(w waiter, lsn api.LSN) int {
 	if w.lsn < lsn {
 		return -1
 	}
@@ -76,7 +76,7 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 }
 
 // awaitLSN adds a source's LSN to a wait, unless it is visible already.
-func (in *Ingester) awaitLSN(s *source, lsn uint64, w *wait) {
+func (in *Ingester) awaitLSN(s *source, lsn api.LSN, w *wait) {
 	if lsn <= s.visible {
 		return
 	}
@@ -125,7 +125,7 @@ func (s *source) dropAbandonedWaits() {
 }
 
 // advance notes that a source's changes are visible up to an LSN, and wakes whoever waited for that.
-func (in *Ingester) advance(s *source, lsn uint64, fetched *fetchTime) {
+func (in *Ingester) advance(s *source, lsn api.LSN, fetched *fetchTime) {
 	if lsn > s.visible {
 		s.visible = lsn
 		in.pace.inUseUntil = in.queue.tickedAt + inUseFor
@@ -151,7 +151,7 @@ func (in *Ingester) advance(s *source, lsn uint64, fetched *fetchTime) {
 // refuteWaits fails the waits for LSNs beyond the source's last, which its leader gave after a barrier, in answer
 // to the fetch of that number. A real token's write had committed before its query came, so any leader that has passed
 // a barrier since then has it. About a waiter that came after the fetch was sent, the answer proves nothing.
-func (s *source) refuteWaits(last, fetch uint64) {
+func (s *source) refuteWaits(last api.LSN, fetch uint64) {
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		refuted := w.lsn > last && w.fetchesSent < fetch
 		if refuted && w.req != nil {

@@ -64,11 +64,11 @@ func (s *Server) findOwner(req *shard.Request, p *schema.Plan, holders []state.H
 }
 
 // replyWithOwner answers with one record, or with none if the version is 0.
-func (s *Server) replyWithOwner(req *shard.Request, doc []byte, version uint64) {
+func (s *Server) replyWithOwner(req *shard.Request, doc []byte, version api.LSN) {
 	answer := &api.QueryReply{LagMs: new(uint32)}
 	if version != 0 {
 		answer.Records = [][]byte{doc}
-		answer.Versions = []uint64{version}
+		answer.Versions = []api.LSN{version}
 	}
 	s.reply(req, answer)
 }

@@ -21,7 +21,7 @@ func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testin
 		Indexes: []*api.Index{{Definition: &api.IndexDefinition{Partition: []string{"v"}}, Ranges: []*api.Range{{Shard: 1}}}},
 	}}))
 	many := token.Token{}
-	for lsn := range uint64(30_000) {
+	for lsn := range api.LSN(30_000) {
 		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 30_000 - lsn})
 	}
 	q := &api.QueryRequest{Match: record.Doc{}.With("v", record.Int(1)), Tokens: []string{token.Encode(0, 0, 2, 5), many.String()}}
@@ -31,7 +31,7 @@ func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testin
 	}
 
 	// Many more than that are refused unparsed.
-	for lsn := range uint64(70_000) {
+	for lsn := range api.LSN(70_000) {
 		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 100_000 - lsn})
 	}
 	q.Tokens[1] = many.String()

@@ -197,7 +197,7 @@ func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, do
 }
 
 // entryOf returns the entry that a record, as just read, should have. Version 0 says that the record is absent.
-func (s *Server) entryOf(doc []byte, version uint64, recordKey []byte) (schema.Entry, bool) {
+func (s *Server) entryOf(doc []byte, version api.LSN, recordKey []byte) (schema.Entry, bool) {
 	if version == 0 {
 		return schema.Entry{}, false
 	}

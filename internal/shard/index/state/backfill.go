@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -24,11 +25,14 @@ const (
 //
 // Invariant: every write whose version is above forgotten is in the list.
 type recentWrites struct {
-	forgotten uint64
+	forgotten api.LSN
 	writes    []recentWrite
 }
 
-type recentWrite struct{ version, keyHash uint64 }
+type recentWrite struct {
+	version api.LSN
+	keyHash uint64
+}
 
 func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	if m.Scanned(source) {

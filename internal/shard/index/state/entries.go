@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -16,7 +17,7 @@ type Entry struct {
 	Key      []byte
 	RecordAt int
 	// Version is that of the record, as of the change that wrote the entry.
-	Version uint64
+	Version api.LSN
 	// Fields are those that a page returns.
 	Fields []byte
 }
@@ -42,7 +43,7 @@ func decodeEntry(key, value []byte) Entry {
 	both := make([]byte, 0, len(key)+len(fields))
 	both = append(both, key...)
 	both = append(both, fields...)
-	return Entry{Key: both[:len(key):len(key)], RecordAt: int(recordAt), Version: version, Fields: both[len(key):]}
+	return Entry{Key: both[:len(key):len(key)], RecordAt: int(recordAt), Version: api.LSN(version), Fields: both[len(key):]}
 }
 
 func entryKey(dst, key []byte) []byte { return append(append(dst, entryPrefix), key...) }
@@ -96,7 +97,7 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 		m.owners.Forget(change.Key[:change.RecordAt])
 	}
 	m.key = entryKey(m.key[:0], change.Key)
-	m.value = binary.AppendUvarint(m.value[:0], change.Version)
+	m.value = binary.AppendUvarint(m.value[:0], uint64(change.Version))
 	if change.Op == wire.Mutation_PUT {
 		m.value = append(binary.AppendUvarint(m.value, uint64(change.RecordAt)), change.Fields...)
 		m.space.Set(m.key, m.value)
@@ -110,7 +111,7 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 }
 
 // newestVersion returns the version of a key's entry or tombstone, or 0.
-func (m *Machine) newestVersion(source int, key []byte) uint64 {
+func (m *Machine) newestVersion(source int, key []byte) api.LSN {
 	m.key = entryKey(m.key[:0], key)
 	stored := m.space.Get(m.key)
 	if stored == nil && !m.Scanned(source) {
@@ -118,5 +119,5 @@ func (m *Machine) newestVersion(source int, key []byte) uint64 {
 		stored = m.space.Get(m.key)
 	}
 	version, _ := binary.Uvarint(stored)
-	return version
+	return api.LSN(version)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -87,14 +88,14 @@ func (s *State) EntriesOf(value []byte) []Entry {
 			return nil
 		}
 		version, n := binary.Uvarint(owner)
-		return []Entry{{Key: owner[n:], RecordAt: len(value), Version: version}}
+		return []Entry{{Key: owner[n:], RecordAt: len(value), Version: api.LSN(version)}}
 	}
 	entries := s.readEntriesOf(value)
 	switch len(entries) {
 	case 0:
 		s.owners.Set(value, nil)
 	case 1:
-		s.scratch = append(binary.AppendUvarint(s.scratch[:0], entries[0].Version), entries[0].Key...)
+		s.scratch = append(binary.AppendUvarint(s.scratch[:0], uint64(entries[0].Version)), entries[0].Key...)
 		s.owners.Set(value, s.scratch)
 	}
 	return entries

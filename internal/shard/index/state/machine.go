@@ -34,7 +34,7 @@ type Machine struct {
 }
 
 // Open makes a Machine from its space and the last result of Save, which is nil for a new shard.
-func Open(id uint32, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
+func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
 	m := &Machine{
 		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes)},
 		recent: map[int]*recentWrites{},
@@ -100,11 +100,11 @@ func (m *Machine) define(table *api.Table) {
 	}
 	m.space.Set([]byte{tablePrefix}, wire.Encode(table))
 	sources := len(table.Ranges)
-	m.saved.Checkpoints = make([]uint64, sources)
-	m.saved.ResolvedTerms = make([]uint64, sources)
+	m.saved.Checkpoints = make([]api.LSN, sources)
+	m.saved.ResolvedTerms = make([]api.Term, sources)
 	m.saved.ResolvedSequences = make([]uint64, sources)
-	m.saved.ScanEnds = make([]uint64, sources)
-	m.saved.Newest = make([]uint64, sources)
+	m.saved.ScanEnds = make([]api.LSN, sources)
+	m.saved.Newest = make([]api.LSN, sources)
 	m.adopt(table)
 	for _, frozen := range m.Index.Frozen {
 		if m.IsFirstBucket(frozen.Value) {
@@ -119,7 +119,7 @@ func (m *Machine) adopt(table *api.Table) {
 	m.Index = table.Indexes[0]
 	m.Schema = schema.NewIndex(table, m.Index.Definition)
 	m.claims = NewIntents(len(table.Ranges), m.Unique())
-	m.sources = map[uint32]int{}
+	m.sources = map[api.ShardID]int{}
 	for i, r := range table.Ranges {
 		m.sources[r.Shard] = i
 	}
@@ -158,7 +158,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 }
 
 func (m *Machine) checkFeed(source int, feed *wire.Feed) {
-	var last uint64
+	var last api.LSN
 	for _, change := range feed.Mutations {
 		invariant.Check(last <= change.Version && change.Version <= feed.Through, "a feed has its changes in order, and none beyond its end")
 		invariant.Check(m.SourceOf(change.Key[change.RecordAt:]) == source, "only a record's own shard changes its entries")

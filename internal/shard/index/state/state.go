@@ -26,7 +26,7 @@ import (
 // A source is named by its position among the table's ranges.
 type State struct {
 	// ID is the shard's.
-	ID uint32
+	ID api.ShardID
 	// These are nil until the definition has been applied, and never change afterwards.
 	Table  *api.Table
 	Index  *api.Index
@@ -35,7 +35,7 @@ type State struct {
 	space   kv.Space
 	saved   *wire.IndexState
 	claims  Intents
-	sources map[uint32]int // by shard id
+	sources map[api.ShardID]int // by shard id
 
 	// owners holds, by unique value, the version and key of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.
@@ -50,7 +50,7 @@ func (s *State) Defined() bool { return s.Table != nil }
 func (s *State) Unique() bool { return s.Index.Definition.Unique }
 
 // Source returns the position of a base shard, and whether the table has such a shard.
-func (s *State) Source(shard uint32) (source int, ok bool) {
+func (s *State) Source(shard api.ShardID) (source int, ok bool) {
 	source, ok = s.sources[shard]
 	return source, ok
 }
@@ -61,7 +61,7 @@ func (s *State) SourceOf(recordKey []byte) int {
 }
 
 // Checkpoint returns the LSN up to which the stored entries reflect a source. It only rises.
-func (s *State) Checkpoint(source int) uint64 { return s.saved.Checkpoints[source] }
+func (s *State) Checkpoint(source int) api.LSN { return s.saved.Checkpoints[source] }
 
 // resolved returns a source's resolved watermark: every attempt below it has been decided.
 func (s *State) resolved(source int) *wire.Attempt {

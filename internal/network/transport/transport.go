@@ -50,7 +50,7 @@ type Transport struct {
 	tooOld    chan error
 	// numbers orders the connections.
 	numbers   atomic.Uint64
-	peers     sync.Map // node id to *peer
+	peers     sync.Map // api.NodeID to *peer
 	poller    *poller.Poller
 	unflushed struct {
 		sync.Mutex

@@ -55,7 +55,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A node hung before it held any replica, and a copy of its disk was given some. It woke, made the same replicas empty, and voted: acknowledged records were denied. | Every node that we cloned already held replicas, by which it was fenced at once. | A new replica skips recovery only in the [incarnation that it was assigned to](restart-rule.md#a-second-attack). | `cloneNewcomer` in the simulation; planted `first-run-trusts-itself` |
 | A process was down while a table was made, and restarted when a partner had died. Its new replicas waited for that partner, though no machine had rebooted. | The simulation's operator gave up a lost store as soon as anything waited for it. | The same. That operator now acts only if another machine has rebooted, or has a damaged log. | `TestAProcessThatMissedATableServesItWithOnePartner`; the simulation |
 | A restored backup that included `/dev/shm` brought the marker back with the old log. Reads were stale, and writes were lost. | We took "in memory" for "in no backup". But the marker is a file. | It holds its file's change time, which no copy keeps. | `TestAMarkerThatWasRestoredSaysNothing` |
-| `give-up` on both sides of a partition left two clusters with one id, which both served after it had healed. | No test gave up a node that was running. | The catalog lists its eras and seeks out silent nodes. [One side gives way](restart-rule.md#a-second-attack). | `TestTwoSidesThatGaveEachOtherUpBecomeOneAgain` |
+| `give-up` on both sides of a partition left two clusters with one id, which both served after it had healed. | No test gave up a node that was running. | The catalog lists its eras and seeks out silent nodes. [One side gives way](restart-rule.md#a-second-attack). Until then their replicas do not talk: in a first version they did, and carried out both sides' give-ups. | `TestTwoSidesThatGaveEachOtherUpBecomeOneAgain`, `TestOnlyErasCrossAFork` |
 | A `give-up` on a node that was cut off changed nothing then, but stayed in force. Three of them left the catalog without a replica, on intact disks. | The same. | It is refused unless the catalog would have a majority afterwards. | `TestAWordThatCannotHelpIsRefused` |
 | After every machine was restored from a backup of its own, an index was ahead of its table. It skipped new writes, and lookups denied them. | At most one disk went back at a time. | An index shard that is ahead of a confirmed leader is rebuilt. It can miss that if writes overtake it first. | `TestAnIndexThatIsAheadOfItsTableIsRebuilt` |
 | A wiped founder that nobody could reach let a client create a table in a second cluster. Several such founders also said `not_found`. | It was known, and argued to be inherent. | [A note outside the data directory](founding.md). Every cluster that was started unasked is provisional. | `TestAFounderThatRemembersItsClusterBootstrapsNoOther`, `TestANoteOutlastsItsDirectory` |

@@ -138,10 +138,12 @@ func (p *peer) dial() (_ *connection, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.handshake(conn, node); err != nil {
+	welcome, err := p.handshake(conn, node)
+	if err != nil {
 		return nil, err
 	}
 	c := p.t.newConnection(life, hangUp, conn)
+	c.forked = p.t.host.View().Forked(welcome.Eras)
 	wait, err := p.t.poller.Serve(conn.Socket(), p.receiver(c))
 	if err == nil && !p.t.crew.Go(func() { hangUp(wait(life)) }) {
 		err = wait(life) // The transport is closing.
@@ -150,17 +152,17 @@ func (p *peer) dial() (_ *connection, err error) {
 }
 
 // handshake makes sure that the store at the other end is the one that was meant.
-func (p *peer) handshake(conn *framed.Conn, node *api.Node) error {
+func (p *peer) handshake(conn *framed.Conn, node *api.Node) (*wire.Welcome, error) {
 	self := p.t.Identity()
-	if err := conn.SendHandshake(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store, Format: p.t.clusterFormat()}); err != nil {
-		return err
+	if err := conn.SendHandshake(&wire.Hello{From: self, Name: node.Name, Node: node.Id, Store: node.Store, Format: p.t.clusterFormat(), Eras: p.t.eras()}); err != nil {
+		return nil, err
 	}
 	var welcome wire.Welcome
 	if err := conn.ReceiveHandshake(&welcome); err != nil {
-		return err
+		return nil, err
 	}
 	if err := p.t.checkFormats(welcome.Identity, welcome.Format); err != nil {
-		return err
+		return nil, err
 	}
 	cluster, found := welcome.Identity.GetCluster(), welcome.Identity.GetNode()
 	if found.GetId() != p.id && p.t.host.View().Node(found.GetId()) == nil {
@@ -171,15 +173,15 @@ func (p *peer) handshake(conn *framed.Conn, node *api.Node) error {
 		if found.GetName() == node.Name {
 			p.t.noteConflict(welcome.Identity)
 		}
-		return fmt.Errorf("%s belongs to another cluster", node.Address)
+		return nil, fmt.Errorf("%s belongs to another cluster", node.Address)
 	case found.GetName() != node.Name:
-		return fmt.Errorf("%s is node %q", node.Address, found.GetName())
+		return nil, fmt.Errorf("%s is node %q", node.Address, found.GetName())
 	case found.GetStore() != node.Store:
-		return fmt.Errorf("%q has come back with another store", node.Name)
+		return nil, fmt.Errorf("%q has come back with another store", node.Name)
 	case !welcome.Accepted:
-		return errors.New("it takes no frames yet")
+		return nil, errors.New("it takes no frames yet")
 	}
-	return nil
+	return &welcome, nil
 }
 
 func (p *peer) pump(c *connection) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
@@ -55,6 +56,34 @@ func TestAProcessThatMissedATableServesItWithOnePartner(t *testing.T) {
 			if len(r.WaitingFor) > 0 {
 				w.fail("shard %d waits for nodes %v", r.Shard, r.WaitingFor)
 			}
+		}
+	}
+}
+
+// The original holds no replica when it hangs, so nothing fences it. If it took the replicas of its copy for new, both would vote.
+func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed)
+		w.rest()
+		m := w.newMachine()
+		m.boot()
+		w.await("the newcomer to join", func() bool { return m.process != nil })
+		original := m.process
+		m.twin = &twin{disk: m.image(), marker: &marker.Marker{}}
+		m.swapTwins()
+		w.sleep(5 * time.Second)
+		newWorkload(w).createTables()
+		w.rest()
+		copied := m.process
+		if _, replicas := copied.host.Reports(); replicas == 0 {
+			continue
+		}
+		for range 2 {
+			m.swapTwins()
+			w.sleep(8 * time.Second)
+		}
+		if m.process == copied && m.twin.process == original {
+			w.fail("neither twin of %s has been superseded", m)
 		}
 	}
 }

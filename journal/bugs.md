@@ -67,6 +67,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A salvage needed room for all the data twice, so one bad block stopped a node whose disk was half full. Found by reading. | No test damaged a disk that was short of room, or crashed a salvage. | Old tables go as they are copied, and a crash resumes. | `TestASalvageNeedsLittleRoomAndSurvivesACrashAtEveryStep` |
 | Any loss on a lone node stopped it for good. | The test expected that. | `node --accept-data-loss` | `TestALoneNodeGoesOnByTheOperatorsWord` |
 | While the catalog was down, `status` told the operator to start a node that was running on an empty disk. | One test caught it. | It says that the disk is empty, and waits for the others. | `TestAMajorityThatForgotDeniesNothing` |
+| A gateway that forwards through its own node resends every 0.7 s, and the node answers each withdrawn try in the end, on a lane. After 14 of them and a hang-up the call's inbox was full, and that lane would have stopped for good. Found by reading. | No test held a call for ten seconds on that way and then hung up. Connections forget a withdrawn try, and the local way was new. | The answer to a withdrawn local try is dropped too. | `TestAnswersToWithdrawnTriesDoNotBlockTheNode` |
 
 ## Found by the simulation
 

@@ -82,6 +82,8 @@ type call struct {
 	abandoned bool
 	// cancelled says that the caller has hung up.
 	cancelled atomic.Bool
+	// awaited holds the ids of the local tries that are neither answered nor withdrawn.
+	awaited [router.MaxTries]atomic.Uint64
 }
 
 var idleCalls = sync.Pool{New: func() any { return &call{events: make(inbox, 2*router.MaxTries+1)} }}
@@ -250,11 +252,13 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 
 func (k *call) Withdraw(t router.Try) {
 	k.abandoned = true
-	if !k.owner.isLocal(t.Hop()) {
-		link := k.owner.link(t.Hop())
-		k.stripe.flushLater(link)
-		link.withdraw(t.ID, k.cancelled.Load())
+	if k.owner.isLocal(t.Hop()) {
+		k.withdrawLocal(t.ID)
+		return
 	}
+	link := k.owner.link(t.Hop())
+	k.stripe.flushLater(link)
+	link.withdraw(t.ID, k.cancelled.Load())
 }
 
 func (k *call) Done(err *api.Error) {

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"sync/atomic"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
@@ -21,9 +23,30 @@ func (d *Dispatcher) isLocal(node api.NodeID) bool {
 // submit gives the local node a copy of the request, since the call changes its own from try to try.
 func (k *call) submit(node api.NodeID) (id uint64) {
 	k.localTries++
-	id, events := k.localTries, k.events
+	id, events, slot := k.localTries, k.events, k.localSlot(0)
+	slot.Store(id)
 	k.owner.config.Local.Submit(k.request.CloneVT(), k.cancelled.Load, func(reply *api.NativeReply) {
-		events <- event{node: node, id: id, reply: reply}
+		if slot.CompareAndSwap(id, 0) {
+			events <- event{node: node, id: id, reply: reply}
+		}
 	})
 	return id
+}
+
+// withdrawLocal has a try's answer dropped. The node answers every try in the end, and on a lane. A long
+// call may have withdrawn more tries than its inbox holds, and may have left it by then.
+func (k *call) withdrawLocal(id uint64) {
+	if slot := k.localSlot(id); slot != nil {
+		slot.CompareAndSwap(id, 0)
+	}
+}
+
+// localSlot returns the slot that holds a try's id, or nil. The id 0 finds a free one, as there is for every try that may be sent.
+func (k *call) localSlot(id uint64) *atomic.Uint64 {
+	for i := range k.awaited {
+		if k.awaited[i].Load() == id {
+			return &k.awaited[i]
+		}
+	}
+	return nil
 }

@@ -1,0 +1,67 @@
+package dispatch
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// forwardingNode is node 1. It follows node 2, and holds whatever it is to forward there.
+type forwardingNode struct {
+	view *topology.View
+	mu   sync.Mutex
+	held []func(*api.NativeReply)
+}
+
+func (n *forwardingNode) ID() api.NodeID       { return 1 }
+func (n *forwardingNode) View() *topology.View { return n.view }
+
+func (n *forwardingNode) Submit(req *api.NativeRequest, _ func() bool, respond func(*api.NativeReply)) {
+	if req.NextHop == 0 {
+		respond(&api.NativeReply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: 2}})
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.held = append(n.held, respond)
+}
+
+// The node answers on a lane. If that waits for a caller who has gone, every replica on the lane stops, and the bubble reports a deadlock.
+func TestAnswersToWithdrawnTriesDoNotBlockTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &forwardingNode{view: new(topology.View).Apply(&api.Delta{
+			Version: 1,
+			Nodes:   []*api.Node{{Id: 1}, {Id: 2}},
+			Shards:  []*api.Shard{{Id: 7, PreferredLeader: 2, Members: []*api.Member{{Node: 1}, {Node: 2}}}},
+		})}
+		d := New(Config{
+			Local:       node,
+			Timeout:     time.Minute,
+			ReadCatalog: func(_ context.Context, have *topology.View) (*topology.View, error) { return have, nil },
+			Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+		})
+		defer d.Close()
+
+		ctx, hangUp := context.WithCancel(t.Context())
+		time.AfterFunc(30*time.Second, hangUp)
+		k := d.newCall()
+		room := cap(k.events)
+		k.request.Get = &api.GetRequest{}
+		_, err := k.do(ctx, func(*topology.View) (target, error) { return target{shard: 7}, nil })
+		if err == nil || len(node.held) <= room {
+			t.Fatalf("the call ended with %v, after only %d forwarded tries", err, len(node.held))
+		}
+		for _, respond := range node.held {
+			respond(&api.NativeReply{Error: &api.Error{Code: api.Error_UNAVAILABLE}})
+		}
+	})
+}

@@ -19,6 +19,8 @@ type Request struct {
 	*wire.Request
 	// From is the caller, or zero for a client.
 	From Address
+	// Call is the caller's number for it, by which a cancel finds it.
+	Call uint64
 	// Deadline is on the clock of Env.Now.
 	Deadline time.Duration
 	// CallerChecks says that the caller is making the ReadIndex round itself. A barrier

@@ -102,6 +102,8 @@ type Replica interface {
 	// It is the one way to make a read safe: whatever is answered from the state after that, and was
 	// not decided by a log entry, is linearizable. If it cannot, the host answers the request.
 	Barrier(req *Request, done func())
+	// CallFor is Call for the sake of a request. Once that is abandoned, the call fails, and is cancelled at its shard.
+	CallFor(parent *Request, shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	// RestAfter returns how long an account's bulk work should pause, after a piece that took
 	// some time, so that other accounts' requests seldom meet one. It is zero if there are none.
 	RestAfter(account uint64, took time.Duration) time.Duration

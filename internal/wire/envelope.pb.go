@@ -103,6 +103,7 @@ type Envelope struct {
 	//	*Envelope_Checksum
 	//	*Envelope_Heartbeat
 	//	*Envelope_CrashVector
+	//	*Envelope_Cancel
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,6 +324,15 @@ func (x *Envelope) GetCrashVector() *CrashVector {
 	return nil
 }
 
+func (x *Envelope) GetCancel() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return false
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -375,6 +385,11 @@ type Envelope_CrashVector struct {
 	CrashVector *CrashVector `protobuf:"bytes,15,opt,name=crash_vector,json=crashVector,proto3,oneof"`
 }
 
+type Envelope_Cancel struct {
+	// Nobody waits for the answer to this call any more.
+	Cancel bool `protobuf:"varint,16,opt,name=cancel,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_ReadIndex) isEnvelope_Body() {}
@@ -398,6 +413,8 @@ func (*Envelope_Checksum) isEnvelope_Body() {}
 func (*Envelope_Heartbeat) isEnvelope_Body() {}
 
 func (*Envelope_CrashVector) isEnvelope_Body() {}
+
+func (*Envelope_Cancel) isEnvelope_Body() {}
 
 // Request is anything that can be asked of a shard.
 type Request struct {
@@ -1201,7 +1218,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xcb\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xe5\b\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1232,7 +1249,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12>\n" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
-	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVectorB\x06\n" +
+	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
+	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancelB\x06\n" +
 	"\x04body\"\xb2\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
@@ -1434,6 +1452,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_Checksum)(nil),
 		(*Envelope_Heartbeat)(nil),
 		(*Envelope_CrashVector)(nil),
+		(*Envelope_Cancel)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Write)(nil),

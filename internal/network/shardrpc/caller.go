@@ -37,8 +37,8 @@ type Caller struct {
 	router *router.Router
 	open   map[uint64]*call
 	lastID uint64
-	// forwarded holds the clients' tries that this node has passed on, and some that have ended, oldest first.
-	forwarded []*call
+	// forClients holds the calls that are made for a client's request, and some that have ended, oldest first.
+	forClients []*call
 }
 
 // call is the router.Request of one call.
@@ -52,6 +52,7 @@ type call struct {
 	check    *check // nil unless the only try so far is that of a read
 	// forwardedUntil is set if this is a client's try, which the router never sees.
 	forwardedUntil time.Duration
+	parent         Parent // nil unless it is in forClients
 }
 
 // New makes a caller. It uses batching proxies in a cluster of over proxyAbove nodes.
@@ -63,19 +64,27 @@ func New(l *sched.Lane, node Node, proxyAbove int) *Caller {
 
 // Call is shard.Env's Call, made for the shard `from`.
 func (r *Caller) Call(from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	c := r.newCall(from, to, req, timeout, done)
+	r.CallFor(nil, from, to, req, timeout, done)
+}
+
+// CallFor is Call, but the call is cancelled once its parent, unless that is nil, has been abandoned.
+func (r *Caller) CallFor(parent Parent, from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	c := r.newCall(parent, from, to, req, timeout, done)
 	// Every call is hedged, since a follower that cannot serve it holds it until the election is over.
 	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Hedge: true, Routine: req.Priority() == wire.Routine}
 	r.router.Start(&c.Call, r.lane.Now())
 }
 
-func (r *Caller) newCall(from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) *call {
+func (r *Caller) newCall(parent Parent, from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) *call {
 	req.TimeoutMs = uint32(max(timeout.Milliseconds(), 1))
 	req.CatalogVersion = max(req.CatalogVersion, r.node.View().Version)
 	r.lastID++
-	c := &call{caller: r, done: done}
+	c := &call{caller: r, done: done, parent: parent}
 	c.envelope = &wire.Envelope{ToShard: to, FromShard: from, Call: r.lastID, Body: &wire.Envelope_Request{Request: req}}
 	r.open[r.lastID] = c
+	if parent != nil {
+		r.forClients = append(r.forClients, c)
+	}
 	return c
 }
 
@@ -105,7 +114,7 @@ func (r *Caller) HealthChanged(node api.NodeID) { r.router.HealthChanged(node, r
 // Tick retries and expires calls. The lane sets no timer for them, so that what they send shares the frames of its ticks.
 func (r *Caller) Tick() {
 	r.router.Tick(r.lane.Now())
-	r.expireForwarded()
+	r.tickForClients()
 }
 
 func (c *call) answered(answer router.Answer, reply *wire.Reply) {
@@ -141,7 +150,9 @@ func (c *call) Done(err *api.Error) {
 
 func (c *call) finish(reply *wire.Reply) {
 	delete(c.caller.open, c.envelope.Call)
-	c.done(reply)
+	done := c.done
+	c.done, c.reply, c.parent = nil, nil, nil // The lists keep a call until the next tick, but need not keep a page.
+	done(reply)
 }
 
 // cluster is the router.Cluster of a lane.

@@ -1,7 +1,6 @@
 package shardrpc
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -64,7 +63,7 @@ func passOn(node Node, e *wire.Envelope) {
 }
 
 // Forward passes on a client's try, which has no envelope yet, and so no origin but this lane.
-func (r *Caller) Forward(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+func (r *Caller) Forward(parent Parent, shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	write := req.GetWrite()
 	switch {
 	case write != nil && (!write.Retry || len(write.RequestId) == 0):
@@ -73,23 +72,8 @@ func (r *Caller) Forward(shard api.ShardID, req *wire.Request, timeout time.Dura
 		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "this node knows of no node %d to forward to", req.NextHop)})
 	default:
 		next := &wire.Request{CatalogVersion: req.CatalogVersion, Account: req.Account, AnyReplica: req.AnyReplica, Op: req.Op}
-		c := r.newCall(shard, shard, next, timeout, done)
+		c := r.newCall(parent, shard, shard, next, timeout, done)
 		c.forwardedUntil = r.lane.Now() + max(timeout, time.Millisecond)
-		r.forwarded = append(r.forwarded, c)
 		r.node.Send(req.NextHop, c.envelope)
-	}
-}
-
-func (r *Caller) expireForwarded() {
-	r.forwarded = slices.DeleteFunc(r.forwarded, func(c *call) bool { return r.open[c.envelope.Call] == nil })
-	for _, c := range r.forwarded {
-		if r.lane.Now() < c.forwardedUntil {
-			continue
-		}
-		err := api.Errorf(api.Error_UNAVAILABLE, "shard %d did not answer the node that forwarded the request", c.envelope.ToShard)
-		if c.envelope.GetRequest().GetWrite() != nil {
-			err = err.InDoubt()
-		}
-		c.finish(&wire.Reply{Error: err})
 	}
 }

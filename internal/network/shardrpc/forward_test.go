@@ -55,7 +55,7 @@ func TestAClientsTryIsForwardedOnceAndAnsweredOnce(t *testing.T) {
 	forward := func(to api.NodeID, retry bool) {
 		c.replies = nil
 		write := &wire.Request_Write{Write: &api.WriteRequest{RequestId: []byte("id"), Retry: retry}}
-		c.Forward(shard, &wire.Request{NextHop: to, Op: write}, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
+		c.Forward(&parent{}, shard, &wire.Request{NextHop: to, Op: write}, time.Second, func(reply *wire.Reply) { c.replies = append(c.replies, reply) })
 	}
 	expect := func(code api.Error_Code, asked ...api.NodeID) {
 		t.Helper()

@@ -157,7 +157,7 @@ func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {
 		p.host.control.forwarder.Take(p, from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
-	case e.Call != 0:
+	case e.Call != 0 && !e.GetCancel():
 		p.caller.Receive(from, e)
 	default:
 		p.other(from, e)
@@ -177,6 +177,6 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		}
 		p.Send(shardrpc.WayBack(from, e, answer), answer)
 	})
-	req.CallerChecks, req.Memory = e.CallerChecks, p.host.cfg.Memory
+	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory
 	p.serve(e.ToShard, req)
 }

@@ -42,7 +42,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 	serve := func() {
 		w.lane.Foreground(req.Account)
 		if req.NextHop != 0 {
-			w.caller.Forward(id, req, r.Deadline-w.lane.Now(), r.Reply)
+			w.caller.Forward(r, id, req, r.Deadline-w.lane.Now(), r.Reply)
 		} else {
 			w.replicas.Serve(id, r)
 		}

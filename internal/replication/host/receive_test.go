@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,5 +53,20 @@ func TestAFullLaneRefusesLookups(t *testing.T) {
 	}
 	if refusal := w.admit(lookup); refusal.GetCode() != api.Error_OVERLOADED {
 		t.Errorf("got %v", refusal)
+	}
+}
+
+func TestACancelEndsOnlyItsOwnCall(t *testing.T) {
+	s := newSite(t)
+	for _, call := range [][2]int{{2, 5}, {2, 6}, {3, 5}} {
+		s.hears(api.NodeID(call[0]), &wire.Envelope{Call: uint64(call[1]), Body: &wire.Envelope_Request{Request: lookup}})
+	}
+	s.hears(2, &wire.Envelope{Call: 5, Body: &wire.Envelope_Cancel{Cancel: true}})
+	s.settle()
+	s.now += 2 * shard.TickInterval // They wait for an election for longer than this.
+	s.settle()
+	answers := slices.DeleteFunc(s.sent, func(e *wire.Envelope) bool { return e.GetReply() == nil })
+	if len(answers) != 1 || answers[0].Call != 5 || answers[0].GetReply().Error.GetCode() != api.Error_UNAVAILABLE {
+		t.Errorf("got %v", answers)
 	}
 }

@@ -27,7 +27,14 @@ type requests struct {
 	served   []*shard.Request // given to the Leader
 	followed []*shard.Request // given to the Reader, or being prefetched
 	parked   []parked         // waiting for an election
-	places   map[uint64]int   // how many of them each account has
+	// cancelled holds the calls of other shards that the next sweep is to end.
+	cancelled map[callID]bool
+	places    map[uint64]int // how many of them each account has
+}
+
+type callID struct {
+	from   shard.Address
+	number uint64
 }
 
 type parked struct {
@@ -139,13 +146,25 @@ func (r *replica) sweep() {
 	r.served = slices.DeleteFunc(r.served, r.ended)
 	r.followed = slices.DeleteFunc(r.followed, r.ended)
 	r.parked = slices.DeleteFunc(r.parked, func(p parked) bool { return r.ended(p.Request) })
+	r.cancelled = nil
+}
+
+// cancel takes word that another shard no longer waits for an answer.
+func (r *requests) cancel(from shard.Address, call uint64) {
+	if r.open() == 0 || len(r.cancelled) >= maxOpen {
+		return
+	}
+	if r.cancelled == nil {
+		r.cancelled = map[callID]bool{}
+	}
+	r.cancelled[callID{from, call}] = true
 }
 
 // ended answers a request that has been cancelled, and counts the place of one that goes on.
 func (r *replica) ended(req *shard.Request) bool {
 	switch {
 	case req.Answered():
-	case req.Cancelled == nil || !req.Cancelled():
+	case !req.Abandoned() && !r.cancelled[callID{req.From, req.Call}]:
 		r.countPlace(req)
 	case req.GetWrite() != nil:
 		req.Fail(outcomeUnknown(r.shard))
@@ -252,6 +271,14 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 		e.r.set.Counters.Fetches.Add(1)
 	}
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
+		if e.current() {
+			done(reply)
+		}
+	})
+}
+
+func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
 			done(reply)
 		}

@@ -215,6 +215,8 @@ func (s *Set) Receive(from api.NodeID, e *wire.Envelope) {
 	r := s.byShard[e.ToShard]
 	if q := e.GetRejoinQuery(); q != nil && (r == nil || r.id != q.To) {
 		s.answerForAbsent(from, e.ToShard, q)
+	} else if r != nil && e.GetCancel() {
+		r.cancel(shard.Address{Node: from, Shard: e.FromShard}, e.Call)
 	} else if r != nil {
 		r.receive(from, e)
 	}

@@ -241,6 +241,11 @@ func (e *env) After(d time.Duration, f func()) {
 	})
 }
 
+// CallFor loses every cancel, as the network may.
+func (e *env) CallFor(_ *shard.Request, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	e.Call(to, req, timeout, done)
+}
+
 // Call repeats a request only after a failover. If the test loses it, it times out.
 func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	callee, finished := e.stage.shards[to], false

@@ -87,6 +87,6 @@ func (s *Server) relay(req *shard.Request, q *api.QueryRequest, p plan) {
 	length := relayWindowQueries * time.Second / time.Duration(s.options.HotReads)
 	s.windows.coalesce(s.env, req, q, length, func(merged *shard.Request, n int) {
 		call := &wire.Request{CatalogVersion: merged.CatalogVersion, Account: merged.Account, Op: &wire.Request_Relay{Relay: &wire.Relay{Query: q, Queries: uint32(n)}}}
-		s.env.Call(schema.BucketShard(s.state.Index.Ranges, p.Value, 0), call, merged.Deadline-s.env.Now(), merged.Reply)
+		s.env.CallFor(merged, schema.BucketShard(s.state.Index.Ranges, p.Value, 0), call, merged.Deadline-s.env.Now(), merged.Reply)
 	})
 }

@@ -64,7 +64,7 @@ func (g *scatter) ask(bucket int, q *api.QueryRequest) {
 	env := g.server.env
 	to := schema.BucketShard(g.server.state.Index.Ranges, g.plan.Value, bucket)
 	call := &wire.Request{Account: g.req.Account, Op: &wire.Request_Bucket{Bucket: q}}
-	env.Call(to, call, g.req.Deadline-env.Now()+DeadlineSlack, func(reply *wire.Reply) {
+	env.CallFor(g.req, to, call, g.req.Deadline-env.Now()+DeadlineSlack, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			g.req.Fail(reply.Error)
 		} else {

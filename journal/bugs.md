@@ -68,6 +68,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | Any loss on a lone node stopped it for good. | The test expected that. | `node --accept-data-loss` | `TestALoneNodeGoesOnByTheOperatorsWord` |
 | While the catalog was down, `status` told the operator to start a node that was running on an empty disk. | One test caught it. | It says that the disk is empty, and waits for the others. | `TestAMajorityThatForgotDeniesNothing` |
 | A gateway that forwards through its own node resends every 0.7 s, and the node answers each withdrawn try in the end, on a lane. After 14 of them and a hang-up the call's inbox was full, and that lane would have stopped for good. Found by reading. | No test held a call for ten seconds on that way and then hung up. Connections forget a withdrawn try, and the local way was new. | The answer to a withdrawn local try is dropped too. | `TestAnswersToWithdrawnTriesDoNotBlockTheNode` |
+| `status` waited for its whole deadline at a node that hung just after it had answered the client's probe. | Tests froze a node before the call. One froze it at the same moment, and failed once. | The client probes the node while it waits, and then asks another. | `TestANodeThatHangsOnceItIsAskedIsPassedOver` |
+| Enough callers at once had any rate of large pages or large lookups, since the throttle's wait had a bound and came after the work. | Its tests had one caller. | [Large pages rest at their shard, and a large lookup waits before it is read](hostile-clients.md#where-the-bystander-waited). | `TestAnAccountsLargePagesRestAndHoldUpNoOtherAccounts`, `TestLargeLookupsArePaidForOnceAndRefusedIfTooManyWait` |
+| A cancel ended a query only at its first shard. Forwarded requests, other buckets and coalesced pages ran to their deadlines. | The tests of cancels had one shard. | A call has a parent, and a cancel goes between nodes. | `TestACallEndsWithTheRequestThatItIsFor`, `TestACancelEndsOnlyItsOwnCall` |
+| A change of schema by HTTP took a request id of any length. | Only the OpenAPI fuzzer tried one. | It has the limit of a write's. | `TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite` |
 
 ## Found by the simulation
 

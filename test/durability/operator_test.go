@@ -35,7 +35,7 @@ func TestAWordThatCannotHelpIsRefused(t *testing.T) {
 		l.restart(node)
 		eventually(t, func() error {
 			if _, err := l.giveUp(node, next); !errors.Is(err, client.ErrInvalid) {
-				return fmt.Errorf("giving up %s: %v", next, err)
+				return errors.Join(fmt.Errorf("giving up %s was not refused", next), err)
 			}
 			return nil
 		})

@@ -102,10 +102,10 @@ func (r *Router) Heard(node, via api.NodeID, now time.Duration) {
 	if len(r.bypasses) == 0 {
 		return
 	}
-	switch {
-	case via == 0:
+	switch via {
+	case 0:
 		delete(r.bypasses, node)
-	case via == r.bypasses[node].via:
+	case r.bypasses[node].via:
 		r.bypasses[node] = bypass{via: via, since: now, until: now + bypassFor}
 	}
 }

@@ -186,7 +186,7 @@ func TestAFirstTrysResultDoesNotEndAWriteWhoseRetryIsStillOut(t *testing.T) {
 			d.tick()
 			tries := d.expect(1, 2, 3)
 			d.answer(tries[0], result)
-			if r.done != ends || tries[0].Try.Retry || !tries[1].Try.Retry {
+			if r.done != ends || tries[0].Retry || !tries[1].Retry {
 				t.Fatalf("under id %q, the first try's result %v: ended %t", id, result, r.done)
 			}
 			if !ends {
@@ -222,7 +222,7 @@ func TestAForwardedWriteIsARetryAndStaysInDoubt(t *testing.T) {
 		d.answer(s, notLeader(0))
 	}
 	d.Abort(&r.Call, r.TimedOut())
-	if tries[0].Node != 1 || !tries[0].Try.Retry || r.err.GetCode() != api.Error_OUTCOME_UNKNOWN {
+	if tries[0].Node != 1 || !tries[0].Retry || r.err.GetCode() != api.Error_OUTCOME_UNKNOWN {
 		t.Errorf("sent %+v, and ended with %v", tries[0].Try, r.err)
 	}
 }

@@ -35,7 +35,8 @@ func (r *replica) align() {
 	whole := r.log.Align(r.applied.Index, uint64(r.applied.Term))
 	_, holed := r.log.Hole()
 	alone := r.set.holdsOnlyCopy(r.shard)
-	if whole && !holed && !(alone && r.meta.Damaged && r.set.AcceptLoss) {
+	acceptsLoss := alone && r.meta.Damaged && r.set.AcceptLoss
+	if whole && !holed && !acceptsLoss {
 		return
 	}
 	if alone {

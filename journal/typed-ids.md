@@ -22,7 +22,7 @@ The protobuf runtime goes by a field's kind, so reflection, JSON and gRPC take s
 **How it was done.** A throwaway program inferred the types from the marked fields, through assignments, calls, comparisons, map keys and interfaces,
 and rewrote about 800 declarations. It put a conversion wherever two kinds met, and we read each one. About 90 remain outside tests. More than half are in
 `replica`, where the Raft library and its log want plain numbers; the rest are encodings, hashes, flags and the client's versions.
-Giving `raftlog` the types too was tried: it added 36 conversions there, and saved none in `replica`, since the log stores the library's entries.
+Giving `raftlog` the types too was tried: it added 33 conversions there, and saved hardly any in `replica`, since the log stores the library's entries.
 
 **What it found.** No bug. In the product, one kind was used as another in one place, on purpose: a catalog version jumps by eras as a term does (`shard.Era`).
 Three generic helpers took any id as a `uint32`, and now have the kind as a parameter. Some test fixtures still derive one id from another, which now shows as a conversion.

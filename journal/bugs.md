@@ -59,7 +59,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A `give-up` on a node that was cut off changed nothing then, but stayed in force. Three of them left the catalog without a replica, on intact disks. | The same. | It is refused unless the catalog would have a majority afterwards. | `TestAWordThatCannotHelpIsRefused` |
 | After every machine was restored from a backup of its own, an index was ahead of its table. It skipped new writes, and lookups denied them. | At most one disk went back at a time. | An index shard that is ahead of a confirmed leader is rebuilt. It can miss that if writes overtake it first. | `TestAnIndexThatIsAheadOfItsTableIsRebuilt` |
 | A wiped founder that nobody could reach let a client create a table in a second cluster. Several such founders also said `not_found`. | It was known, and argued to be inherent. | [A note outside the data directory](founding.md). Every cluster that was started unasked is provisional. | `TestAFounderThatRemembersItsClusterBootstrapsNoOther`, `TestANoteOutlastsItsDirectory` |
-| Two logs that lost their ends across a reboot passed for sound, and denied acknowledged writes. | The one test with two such logs kept the machines' markers. Schedules lose one disk at a time. | [The log's end is recorded](damage.md#the-raft-log) beside it. | `TestTwoLogsThatLoseTheirEndsAcrossAReboot`, `FuzzRecoveryOfManyLogs` |
+| Two logs that lost their ends across a reboot passed for sound, and denied acknowledged writes. | The one test with two such logs kept the machines' markers. Schedules lose one disk at a time. | [The log's end is recorded](damage.md#the-raft-log) beside it. | `TestTwoLogsThatLoseTheirEndsAcrossAReboot`, `FuzzRecoveryOfManyLogs`; schedules that cut two logs |
 | A lost end that only the marker had shown was forgotten if the node crashed early in that start. Found by reading. | It shows only with a second damaged disk. | It becomes a gap in the log before the marker moves. | `TestALostEndIsReportedAtEveryStart` |
 | A damaged replica vouched for an old disk, although it knew that more had been committed. Acknowledged writes were denied. | No test drew an old disk and a damaged one together. | Nobody recovers while such an entry is in no log. | `TestADamagedDiskDoesNotVouchForAnOldOne` |
 | With one sound table in another's place, a salvage kept a state with 1 of its 3,000 keys as whole. | Every harm broke a checksum, or the file. | A table of the wrong size counts as unreadable. | `TestATableInAnothersPlaceLeavesNoSpaceInPart`; `chaos` misplaces files |

@@ -26,7 +26,7 @@ const sectorBytes = 512
 func (w *world) damageDisk() {
 	w.stats.Damaged++
 	oneOf(w.schedule, w.damageLog, w.damageLog, w.damageRunningLog, w.damageTwoLogs, w.damageEngine, w.damageEngine, w.mixAges, w.mixAges,
-		w.mixAgesAcrossFailover, w.damageReplacement)()
+		w.mixAgesAcrossFailover, w.damageReplacement, w.cutTwoLogs)()
 }
 
 // strikeLater stops the suspect after a while, and has its disk harmed. Often it sets oldDisk's trap first.
@@ -119,6 +119,41 @@ func (w *world) damageTwoLogs() {
 		}
 	})
 	w.faultsUntil = max(w.faultsUntil, w.now+age)
+}
+
+// cutTwoLogs takes the ends of two logs that the third replicas have not got, in a loss of power. Nothing may be
+// served then, and no operator can help without losing writes. So the fault ends with the true disks back in place.
+func (w *world) cutTwoLogs() {
+	others := w.othersThan(w.suspect)
+	pair, age := []*machine{w.suspect, others[0]}, time.Second+w.upTo(3*time.Second)
+	others[len(others)-1].takeAway(age)
+	w.inject(age, func() {
+		if len(w.machines) != 3 || slices.ContainsFunc(pair, func(m *machine) bool { return m.process == nil }) || !w.allHoldAll() {
+			return
+		}
+		for _, m := range pair {
+			m.keepDown(w.upTo(time.Second), true)
+			whole, names := m.image(), logNames(m.disk)
+			last := names[len(names)-1]
+			content := readFile(m.disk.files, last)
+			w.note("%s of %s is cut short", last, m)
+			writeFile(m.disk.files, last, content[:w.usedOffset(content)/2])
+			syncDir(m.disk.files, "log")
+			w.during(3*time.Second, func() {
+				m.crash(true)
+				w.note("%s gets its whole disk back", m)
+				m.disk = whole
+				m.boot()
+			})
+		}
+		w.faultsUntil = max(w.faultsUntil, w.now+3*time.Second)
+	})
+	w.faultsUntil = max(w.faultsUntil, w.now+age+3*time.Second)
+}
+
+// allHoldAll reports whether every machine has a settled replica of every shard.
+func (w *world) allHoldAll() bool {
+	return !slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool { return len(s.Members) != len(w.machines) || len(s.Joining) > 0 })
 }
 
 func (w *world) canMend(images map[*machine]*disk) bool {

@@ -72,6 +72,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | Enough callers at once had any rate of large pages or large lookups, since the throttle's wait had a bound and came after the work. | Its tests had one caller. | [Large pages rest at their shard, and a large lookup waits before it is read](hostile-clients.md#where-the-bystander-waited). | `TestAnAccountsLargePagesRestAndHoldUpNoOtherAccounts`, `TestLargeLookupsArePaidForOnceAndRefusedIfTooManyWait` |
 | A cancel ended a query only at its first shard. Forwarded requests, other buckets and coalesced pages ran to their deadlines. | The tests of cancels had one shard. | A call has a parent, and a cancel goes between nodes. | `TestACallEndsWithTheRequestThatItIsFor`, `TestACancelEndsOnlyItsOwnCall` |
 | A change of schema by HTTP took a request id of any length. | Only the OpenAPI fuzzer tried one. | It has the limit of a write's. | `TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite` |
+| The retry of a committed write got `invalid`, which says that nothing was written, if its HTTP body stalled for 30 s or broke off. | Faults came between requests, never inside one, and the test of a stalled caller looked only for the hang-up. | A write that is cut short gets `outcome_unknown`, and a read `unavailable`. | `TestAWriteThatIsCutShortDoesNotDenyAnEarlierTry` |
 
 ## Found by the simulation
 

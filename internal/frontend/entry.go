@@ -183,7 +183,7 @@ func (s *Server) admitBody(ctx context.Context, r *http.Request) (context.Contex
 		case errors.Is(readErr, io.EOF):
 			return ctx, nil
 		case readErr != nil:
-			return ctx, api.Errorf(api.Error_INVALID, "the body could not be read to its end")
+			return ctx, httpapi.CutShort(r)
 		}
 	}
 	return ctx, nil

@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"bufio"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -22,4 +24,30 @@ func TestANodeThatIsStartingDoesNotDenyAnEarlierTry(t *testing.T) {
 			t.Errorf("HTTP, retry %t: %s", retry, reply.Body)
 		}
 	}
+}
+
+func TestAWriteThatIsCutShortDoesNotDenyAnEarlierTry(t *testing.T) {
+	s, addresses := listenAndServe(t)
+	check := func() {
+		t.Helper()
+		for op, want := range map[string]int{"put": http.StatusGatewayTimeout, "get": http.StatusServiceUnavailable} {
+			for _, rest := range []string{"Content-Length: 99\r\n\r\n{", "Transfer-Encoding: chunked\r\n\r\n1\r\n{\r\n"} {
+				conn, err := net.Dial("tcp", addresses[1])
+				must(t, err)
+				_, err = fmt.Fprintf(conn, "POST /v1/tables/t/%s HTTP/1.1\r\nHost: localhost\r\n%s", op, rest)
+				must(t, err)
+				must(t, conn.(*net.TCPConn).CloseWrite())
+				reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+				must(t, err)
+				if reply.StatusCode != want {
+					t.Errorf("%s with %q: got %s, want %d", op, rest, reply.Status, want)
+				}
+				must(t, reply.Body.Close())
+				must(t, conn.Close())
+			}
+		}
+	}
+	check() // while the node is starting
+	s.Attach(Backend{Host: &heldHost{}})
+	check()
 }

@@ -97,7 +97,7 @@ func decode(r *http.Request, into any) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, MaxBodyBytes+1))
 	switch {
 	case err != nil:
-		return invalid("the body could not be read to its end")
+		return CutShort(r)
 	case len(text) > MaxBodyBytes:
 		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
 		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", MaxBodyBytes>>20)
@@ -115,11 +115,21 @@ func IsWrite(r *http.Request) bool {
 	return op == "put" || op == "update" || op == "delete"
 }
 
+// CutShort is the error for a body that stalled or broke off. The request may have been well formed, and
+// nobody can see whether it repeats a write or a change of schema, so it must not be told that nothing was written.
+func CutShort(r *http.Request) *api.Error {
+	err := api.Errorf(api.Error_UNAVAILABLE, "the body could not be read to its end")
+	if IsWrite(r) || r.Method == http.MethodPut || r.Method == http.MethodDelete {
+		return err.InDoubt()
+	}
+	return err
+}
+
 // MayRetry reads the body of a request that will not be served, to learn whether it retries a write.
-// It keeps little of it, so any large write may be a retry.
+// It keeps little of it, so any large write may be a retry, as may one that is cut short.
 func MayRetry(r *http.Request) bool {
-	text, _ := io.ReadAll(io.LimitReader(r.Body, maxRefusedBytes))
-	if len(text) == maxRefusedBytes {
+	text, err := io.ReadAll(io.LimitReader(r.Body, maxRefusedBytes))
+	if err != nil || len(text) == maxRefusedBytes {
 		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
 		return IsWrite(r)
 	}

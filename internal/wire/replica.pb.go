@@ -219,7 +219,9 @@ type ReadIndex struct {
 	// In an answer: the term that the follower is in.
 	Current api.Term `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	// In an answer: the hash of its crash vector. The answer counts only if the leader's is the same.
-	VectorHash    uint64 `protobuf:"fixed64,7,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
+	VectorHash uint64 `protobuf:"fixed64,7,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
+	// In a question: the leader asks for a promise. An answer repeats it if the promise is given.
+	Promise       *Asked `protobuf:"bytes,8,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,66 @@ func (x *ReadIndex) GetVectorHash() uint64 {
 	return 0
 }
 
+func (x *ReadIndex) GetPromise() *Asked {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+// Asked is when a leader asked for a promise, in nanoseconds by its two clocks.
+type Asked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Monotonic     int64                  `protobuf:"varint,1,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
+	Wall          int64                  `protobuf:"fixed64,2,opt,name=wall,proto3" json:"wall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Asked) Reset() {
+	*x = Asked{}
+	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Asked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Asked) ProtoMessage() {}
+
+func (x *Asked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Asked.ProtoReflect.Descriptor instead.
+func (*Asked) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Asked) GetMonotonic() int64 {
+	if x != nil {
+		return x.Monotonic
+	}
+	return 0
+}
+
+func (x *Asked) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
 // Leadership is a leader's word that it leads, for the caller to check with its followers.
 type Leadership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +378,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	mi := &file_internal_wire_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +390,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[3]
+	mi := &file_internal_wire_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +403,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Leadership) GetTerm() api.Term {
@@ -382,7 +444,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +456,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[4]
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +469,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetVoters() []*api.Member {
@@ -456,7 +518,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +530,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +543,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupChange) GetMember() *api.Member {
@@ -515,7 +577,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +589,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +602,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -614,7 +676,7 @@ type ReplicaMeta struct {
 
 func (x *ReplicaMeta) Reset() {
 	*x = ReplicaMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +688,7 @@ func (x *ReplicaMeta) String() string {
 func (*ReplicaMeta) ProtoMessage() {}
 
 func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +701,7 @@ func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMeta.ProtoReflect.Descriptor instead.
 func (*ReplicaMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaMeta) GetShard() api.ShardID {
@@ -729,7 +791,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +803,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +816,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEnd) GetTerm() api.Term {
@@ -785,7 +847,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +859,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +872,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mend) GetFirst() uint64 {
@@ -854,7 +916,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +928,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +941,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeMeta) GetRun() uint64 {
@@ -911,7 +973,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +985,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +998,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -979,7 +1041,7 @@ type CrashVector struct {
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1053,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1066,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -1043,7 +1105,7 @@ type RejoinQuery struct {
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1117,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1130,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1127,7 +1189,7 @@ type RejoinAnswer struct {
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1201,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1214,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -1262,7 +1324,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1336,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1349,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -1357,7 +1419,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1431,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1444,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1427,7 +1489,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1501,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1514,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -1526,7 +1588,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd8\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8a\x02\n" +
 	"\tReadIndex\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1535,7 +1597,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x03ack\x18\x05 \x01(\bR\x03ack\x12\"\n" +
 	"\acurrent\x18\x06 \x01(\x04B\b\xca\xf3\x18\x04TermR\acurrent\x12\x1f\n" +
 	"\vvector_hash\x18\a \x01(\x06R\n" +
-	"vectorHash\"x\n" +
+	"vectorHash\x120\n" +
+	"\apromise\x18\b \x01(\v2\x16.ledgerline.wire.AskedR\apromise\"9\n" +
+	"\x05Asked\x12\x1c\n" +
+	"\tmonotonic\x18\x01 \x01(\x03R\tmonotonic\x12\x12\n" +
+	"\x04wall\x18\x02 \x01(\x10R\x04wall\"x\n" +
 	"\n" +
 	"Leadership\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -1648,59 +1714,61 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
 	(*ReadIndex)(nil),       // 2: ledgerline.wire.ReadIndex
-	(*Leadership)(nil),      // 3: ledgerline.wire.Leadership
-	(*Group)(nil),           // 4: ledgerline.wire.Group
-	(*GroupChange)(nil),     // 5: ledgerline.wire.GroupChange
-	(*Applied)(nil),         // 6: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),     // 7: ledgerline.wire.ReplicaMeta
-	(*LogEnd)(nil),          // 8: ledgerline.wire.LogEnd
-	(*Mend)(nil),            // 9: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 10: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 11: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 12: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 13: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 14: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 15: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),     // 16: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 17: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 18: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 19: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 20: ledgerline.v1.Shard.Kind
-	(api.Disk_State)(0),     // 21: ledgerline.v1.Disk.State
+	(*Asked)(nil),           // 3: ledgerline.wire.Asked
+	(*Leadership)(nil),      // 4: ledgerline.wire.Leadership
+	(*Group)(nil),           // 5: ledgerline.wire.Group
+	(*GroupChange)(nil),     // 6: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 7: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
+	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
+	(*Mend)(nil),            // 10: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 11: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 12: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 13: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 14: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 15: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),     // 17: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 18: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 19: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 20: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 21: ledgerline.v1.Shard.Kind
+	(api.Disk_State)(0),     // 22: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	18, // 1: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	18, // 2: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	18, // 3: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	18, // 4: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	4,  // 5: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	19, // 6: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	20, // 7: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	4,  // 8: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	11, // 9: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	8,  // 10: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	8,  // 11: ledgerline.wire.ReplicaMeta.former_commit:type_name -> ledgerline.wire.LogEnd
-	8,  // 12: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 13: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	11, // 14: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 15: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 16: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	4,  // 17: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	5,  // 18: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	8,  // 19: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	8,  // 20: ledgerline.wire.RejoinAnswer.former_commit:type_name -> ledgerline.wire.LogEnd
-	21, // 21: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
+	19, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	19, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	19, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	19, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	5,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	20, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	21, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	9,  // 12: ledgerline.wire.ReplicaMeta.former_commit:type_name -> ledgerline.wire.LogEnd
+	9,  // 13: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 14: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	12, // 15: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 16: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 17: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 18: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 19: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 20: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	9,  // 21: ledgerline.wire.RejoinAnswer.former_commit:type_name -> ledgerline.wire.LogEnd
+	22, // 22: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1714,7 +1782,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,7 +118,7 @@ func (c *control) recordEnd() {
 func (c *control) tickMonitor() {
 	const busyWork, keepingUp = 25, 2 * time.Millisecond
 	stats := c.host.Stats()
-	work := stats.Commands + stats.Rounds
+	work := stats.Commands + stats.Rounds + stats.LeasedReads
 	fast := work-c.work >= busyWork && stats.LaneDelay < keepingUp
 	c.work = work
 	if stats.LaneDelay >= c.host.cfg.ShedAfter {

@@ -278,6 +278,8 @@ func (h *Host) Reports() (reports []*wire.Report, replicas int) {
 type Stats struct {
 	Elections, Entries, Commands, Rounds, Fetches uint64
 	SnapshotsSent, SnapshotsInstalled             uint64
+	// LeasedReads counts the barriers that needed no round.
+	LeasedReads uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds uint64
 	// Differences counts the consistency checks in which a leader found one.
@@ -299,7 +301,7 @@ func (h *Host) Stats() Stats {
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.Checks.CheckedBytes.Load(), Differences: c.Checks.Differences.Load(),
-		Damage: c.Damage.Load(),
+		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(),
 	}
 	for _, w := range h.workers {
 		stats.Damaged += w.status.Load().damaged

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
@@ -160,6 +161,7 @@ func TestAMarkerVouchesOnlyForTheLatestLog(t *testing.T) {
 	s.shows(1, 1)
 
 	fromThisRun := s.disk.CrashClone(vfs.CrashCloneCfg{})
+	s.now += lease.PromiseTime // A replica casts no vote just after a start.
 	s.hears(2, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: &wire.RaftMessage{Type: uint32(raftpb.MsgVote), From: 2, To: 1, Term: 5, LogTerm: 1, Index: 1}}})
 	s.settle()
 	latest := s.disk

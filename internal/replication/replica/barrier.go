@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -14,6 +14,8 @@ import (
 // later term has begun, and wait until that index is applied. It is done beside the library, whose
 // version passes through a Ready on all three nodes. All the reads of one turn share a round, and all
 // shards' rounds share a frame. A follower asks its leader to do that, and waits for the same index.
+//
+// A lookup in an index needs no round while the leader has a lease (package lease). Rounds renew that.
 
 // A round is repeated after this long, in case it was lost.
 const roundRetry = 100 * time.Millisecond
@@ -35,6 +37,11 @@ type barrierRound struct {
 }
 
 func (t *term) Barrier(req *shard.Request, done func()) {
+	if req.MayUseLease() && t.useLease() {
+		t.r.set.Counters.LeasedReads.Add(1)
+		done()
+		return
+	}
 	if req.CallerChecks {
 		req.Leadership = t.leadership()
 	}
@@ -47,6 +54,19 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 	if !routine {
 		t.wantRound()
 	}
+}
+
+// useLease reports whether this replica is sure to lead, and has applied all that it has committed.
+// The promises are counted against the present voters each time, since a move may have changed those.
+func (t *term) useLease() bool {
+	now := t.instant()
+	t.lease.Want(now.Monotonic)
+	held := t.majority(func(id api.ReplicaID) bool { return id == t.r.id || t.lease.Binds(id, now) })
+	return held && t.r.raft.BasicStatus().GetCommit() <= t.r.applied.Index
+}
+
+func (t *term) instant() lease.Instant {
+	return lease.Instant{Monotonic: t.Now(), Wall: time.Duration(t.Wall().UnixNano())}
 }
 
 func (t *term) wantRound() {
@@ -65,19 +85,24 @@ func (t *term) startRound() {
 		c.waiting[i].index = commit
 	}
 	r.set.Counters.Rounds.Add(1)
+	var promise *wire.Asked
+	if now := t.instant(); t.lease.Wanted(now.Monotonic) {
+		promise = &wire.Asked{Monotonic: int64(now.Monotonic), Wall: int64(now.Wall)}
+	}
 	for _, v := range r.voters() {
 		if v.Replica != r.id {
-			r.sendRound(v, t.number, c.round)
+			r.sendRound(v, t.number, c.round, promise)
 		}
 	}
 	t.follower(r.id).confirmed = c.round
 	t.releaseBarriers()
 }
 
-// tickRounds starts a round if somebody still has none, or the last one seems lost.
+// tickRounds starts a round if somebody still has none, or the last one seems lost, or to renew the lease.
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
-	if n := len(c.waiting); n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= roundRetry) {
+	n := len(c.waiting)
+	if t.lease.Wanted(now) || n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= roundRetry) {
 		t.wantRound()
 	}
 }
@@ -97,45 +122,6 @@ func (t *term) leadership() *wire.Leadership {
 	return leadership
 }
 
-// Terms shows the terms of a node's replicas to any goroutine, so that a
-// follower's part in a round waits for no lane. A term is shown before any vote
-// or acknowledgement in it is sent, and a crash vector before any answer that has it.
-// A replica that takes no part in Raft shows nothing.
-type Terms struct {
-	mu        sync.RWMutex
-	byReplica map[api.ReplicaID]shownTerm
-}
-
-type shownTerm struct {
-	term       api.Term
-	vectorHash uint64
-}
-
-// Answer turns a round's question into a follower's answer, and reports whether it has one.
-func (ts *Terms) Answer(m *wire.ReadIndex) bool {
-	ts.mu.RLock()
-	shown, ok := ts.byReplica[m.To]
-	ts.mu.RUnlock()
-	m.From, m.To, m.Ack = m.To, m.From, true
-	m.Current, m.VectorHash = shown.term, shown.vectorHash
-	return ok
-}
-
-func (r *replica) showTerm() {
-	ts := r.set.Terms
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	if r.closed || !r.rejoin.InRaft() {
-		delete(ts.byReplica, r.id)
-		return
-	}
-	if ts.byReplica == nil {
-		ts.byReplica = map[api.ReplicaID]shownTerm{}
-	}
-	term, _, _ := r.log.HardState()
-	ts.byReplica[r.id] = shownTerm{api.Term(term), r.rejoin.Hash()}
-}
-
 func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	switch t := r.term; {
 	case t == nil || m.Term != t.number:
@@ -145,6 +131,9 @@ func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
+		if asked := m.Promise; asked != nil {
+			t.lease.Promised(m.From, lease.Instant{Monotonic: time.Duration(asked.Monotonic), Wall: time.Duration(asked.Wall)})
+		}
 		t.releaseBarriers()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -40,6 +41,8 @@ type election struct {
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
 	heldVote *wire.RaftMessage
 	heldAt   time.Duration
+	// A vote that came while this replica was bound by a promise.
+	deferredVote *wire.RaftMessage
 	// Raft is looking for where a follower's log ends, so empty appends matter in this turn.
 	probing bool
 }
@@ -103,6 +106,12 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		}
 		return
 	}
+	if !preVote && !isHandOver(w) {
+		if wait := r.stopPromising(); wait > 0 {
+			r.deferVote(w, wait)
+			return
+		}
+	}
 	candidate := rejoin.Position{Term: w.LogTerm, Index: w.Index}
 	if !r.rejoin.MayVoteFor(candidate) {
 		return
@@ -113,6 +122,21 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	} else if preVote && r.backoff == campaignWait {
 		r.campaign() // It cannot win, and this replica can.
 	}
+}
+
+// isHandOver reports whether a vote is asked for at the bidding of the last leader, which has renounced its lease.
+func isHandOver(vote *wire.RaftMessage) bool { return string(vote.Context) == handOverContext }
+
+// deferVote keeps the latest request for a vote until this replica's promise has ended.
+func (r *replica) deferVote(w *wire.RaftMessage, wait time.Duration) {
+	from, vector := r.senderNode, r.rejoin.Hash()
+	r.deferredVote = w
+	r.campaignAt = max(r.campaignAt, r.set.Lane.Now()+wait+r.backoff)
+	r.after(wait, func() {
+		if r.deferredVote == w && r.heeds(from, vector, w.From, w.To) {
+			r.receiveRaft(from, w)
+		}
+	})
 }
 
 // A replica that has applied its own removal cannot campaign. If its log is the
@@ -157,6 +181,8 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	switch {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
+		term := r.raftTerm()
+		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
 		r.releaseParked()
 	case r.leader != 0:
 		// A newer term has begun, and its candidate is at work.
@@ -178,7 +204,7 @@ func (r *replica) leaderLost(step time.Duration) {
 	_ = r.raft.ForgetLeader() // It fails only in a mode that we do not use.
 	r.touch()
 	r.flush() // Raft reports only changes, and must see this one before the leader's next message.
-	now, wait := r.set.Lane.Now(), time.Duration(r.rank())*step
+	now, wait := r.set.Lane.Now(), max(r.stopPromising(), 0)+time.Duration(r.rank())*step
 	r.leader, r.backoff, r.campaignAt = 0, campaignWait, now+wait
 	if held := r.heldVote; held != nil && now-r.heldAt < maxCampaignWait {
 		r.heldVote = nil
@@ -220,6 +246,11 @@ func (r *replica) tickFollower(now time.Duration) {
 
 func (r *replica) campaign() {
 	if !r.normal() {
+		return
+	}
+	if wait := r.stopPromising(); wait > 0 {
+		r.campaignAt = r.set.Lane.Now() + wait
+		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
 	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(r.backoff)

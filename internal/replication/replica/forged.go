@@ -32,6 +32,9 @@ func snapshotArrived(from api.ReplicaID, term api.Term, snapshot *raftpb.Snapsho
 	return &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(from)), Term: new(uint64(term)), Snapshot: snapshot}
 }
 
+// handOverContext is how the library marks the requests for votes that follow a campaignNow.
+const handOverContext = "CampaignTransfer"
+
 // campaignNow makes a follower ask for votes at once, with no pre-vote, as at the end of a hand-over.
 func campaignNow(from, to api.ReplicaID, term api.Term) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(from)), To: new(uint64(to)), Term: new(uint64(term))}

@@ -3,6 +3,7 @@ package replica
 import (
 	"io"
 	"log"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3"
@@ -97,4 +98,24 @@ func TestCampaignNowSkipsThePreVote(t *testing.T) {
 	node := rawFollower(t)
 	_ = node.Step(campaignNow(2, 1, someTerm))
 	expectRole(t, node, raft.StateCandidate, someTerm+1, 0)
+}
+
+func TestOnlyAHandOversVotesAreMarkedAsSuch(t *testing.T) {
+	told, unbidden := rawFollower(t), rawFollower(t)
+	_ = told.Step(campaignNow(2, 1, someTerm))
+	_ = unbidden.Campaign()
+	for _, from := range []uint64{2, 3} {
+		_ = unbidden.Step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: &from, Term: new(uint64(someTerm + 1))})
+	}
+	for node, want := range map[*raft.RawNode]string{told: handOverContext, unbidden: ""} {
+		var contexts []string
+		for _, m := range node.Ready().Messages {
+			if m.GetType() == raftpb.MsgVote {
+				contexts = append(contexts, string(m.Context))
+			}
+		}
+		if !slices.Equal(contexts, []string{want, want}) {
+			t.Errorf("got %q, want two of %q", contexts, want)
+		}
+	}
 }

@@ -59,9 +59,9 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	}
 }
 
-func (r *replica) sendRound(to *api.Member, term api.Term, round uint64) {
+func (r *replica) sendRound(to *api.Member, term api.Term, round uint64, promise *wire.Asked) {
 	out := &r.set.scratch
-	out.confirm = wire.ReadIndex{From: r.id, To: to.Replica, Term: term, Round: round}
+	out.confirm = wire.ReadIndex{From: r.id, To: to.Replica, Term: term, Round: round, Promise: promise}
 	out.round.ReadIndex, out.envelope.Body = &out.confirm, &out.round
 	r.send(to.Node, &out.envelope)
 }

@@ -228,7 +228,7 @@ func (r *replica) giveUp(lost func(*api.Member) bool) {
 // vectorChanged makes sure that no majority counts both a fenced incarnation and a replica that knew it to be fenced.
 func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
 	r.storeRejoin()
-	r.showTerm()
+	r.publishTerm()
 	if !r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.From()) {
 		r.incoming.Abandon()
 	}
@@ -255,6 +255,7 @@ func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
 // forget drops what fenced followers have said. It reports false if Raft has counted some of it towards a commit that is still to come.
 func (t *term) forget(fenced []api.ReplicaID) bool {
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })
+	t.lease.Forget()
 	status := t.r.raft.Status()
 	for _, id := range fenced {
 		t.follower(id).confirmed = 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
@@ -39,7 +40,8 @@ type replica struct {
 	dirty   bool
 	closed  bool
 
-	term *term // nil unless it leads
+	term      *term // nil unless it leads
+	published published
 	rejoining
 	election
 	requests
@@ -101,14 +103,15 @@ func (r *replica) startRaft() {
 		r.set.Fatal(err)
 	}
 	r.raft = node
-	r.showTerm()
+	r.withPromise(func(p *lease.Promise) { p.Presume(r.set.Lane.Now()) })
+	r.publishTerm()
 	r.leaderLost(startDelay)
 	r.touch()
 }
 
 func (r *replica) close() {
 	r.closed = true
-	r.showTerm()
+	r.publishTerm()
 	r.endTerm()
 	r.dismissAll()
 	r.incoming.Abandon()

@@ -16,6 +16,7 @@
 //	election.go  when to campaign; idle shards are silent
 //	term.go      leading: proposals, heartbeats, and how the followers are doing
 //	barrier.go   making sure that a leader still leads, for reads
+//	terms.go     a follower's part in that, off the lane
 //	follow.go    reads on a follower
 //	serve.go     requests, their deadlines, and who answers them
 //	prefetch.go  keeping reads that go to the disk off the lane
@@ -37,6 +38,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
@@ -87,6 +89,8 @@ type Site struct {
 // Counters count what a node's replicas have done.
 type Counters struct {
 	Elections, Entries, Commands, Rounds, Fetches, SnapshotsSent, SnapshotsInstalled atomic.Uint64
+	// LeasedReads counts the barriers that needed no round.
+	LeasedReads atomic.Uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds atomic.Uint64
 	Checks   consistency.Counters
@@ -170,6 +174,9 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	}
 	log.SetMeta(wire.Encode(meta))
 	s.add(log, meta)
+	if r := s.byShard[sh.Id]; r.normal() {
+		r.withPromise(func(p *lease.Promise) { *p = lease.Promise{} }) // It has no past, so a new table need not wait.
+	}
 }
 
 // neverHeld reports whether a replica that the log lacks cannot have lived before, here or on a copy of this disk.

@@ -24,7 +24,7 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 		invariant.Check(m.GetTerm() >= before, "a replica's term never goes back")
 		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 		if m.GetTerm() != before {
-			r.showTerm()
+			r.publishTerm()
 		}
 	}
 	if len(m.Entries) > 0 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -51,6 +52,7 @@ type term struct {
 	heldAcks []*wire.RaftMessage
 
 	rounds    rounds
+	lease     lease.Lease
 	followers map[api.ReplicaID]*follower
 	snapshots *snapshot.Sender
 	checker   *consistency.Checker
@@ -200,6 +202,8 @@ func (t *term) prepare(m *wire.RaftMessage) bool {
 	case raftpb.MsgHeartbeat:
 		m.Index = t.follower(m.To).Match
 		m.LogTerm, _ = t.r.termAt(m.Index) // 0 if compacted, which checkMatch allows for.
+	case raftpb.MsgTimeoutNow:
+		t.lease.Renounce()
 	case raftpb.MsgApp:
 		// Raft announces every commit at once, which doubles a write's messages.
 		now := t.r.set.Lane.Now()

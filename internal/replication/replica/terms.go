@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Terms publishes the terms of a node's replicas to any goroutine, so that a follower's part in a round waits for no lane.
+// A term is published before any vote or acknowledgement in it is sent, and a crash vector before any answer that has it.
+// A replica that takes no part in Raft publishes nothing.
+type Terms struct {
+	mu        sync.Mutex
+	byReplica map[api.ReplicaID]*published
+}
+
+// published belongs to one replica, and is guarded by the lock of its Terms.
+type published struct {
+	term, vectorHash uint64
+	promise          lease.Promise
+}
+
+// Answer turns a round's question into a follower's answer, and reports whether it has one.
+func (ts *Terms) Answer(m *wire.ReadIndex, now time.Duration) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	p := ts.byReplica[m.To]
+	if p == nil {
+		return false
+	}
+	promises := m.Promise != nil && m.Term == api.Term(p.term) && p.promise.Give(m.Term, now)
+	if !promises {
+		m.Promise = nil
+	}
+	m.From, m.To, m.Ack = m.To, m.From, true
+	m.Current, m.VectorHash = api.Term(p.term), p.vectorHash
+	return true
+}
+
+func (r *replica) publishTerm() {
+	ts := r.set.Terms
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if r.closed || !r.rejoin.InRaft() {
+		delete(ts.byReplica, r.id)
+		return
+	}
+	if ts.byReplica == nil {
+		ts.byReplica = map[api.ReplicaID]*published{}
+	}
+	r.published.term, _, _ = r.log.HardState()
+	r.published.vectorHash = r.rejoin.Hash()
+	ts.byReplica[r.id] = &r.published
+}
+
+func (r *replica) withPromise(f func(*lease.Promise)) {
+	r.set.Terms.mu.Lock()
+	defer r.set.Terms.mu.Unlock()
+	f(&r.published.promise)
+}
+
+// stopPromising returns how long the replica must still wait before it campaigns or votes.
+func (r *replica) stopPromising() (wait time.Duration) {
+	term := r.raftTerm()
+	r.withPromise(func(p *lease.Promise) { wait = p.Stop(term) - r.set.Lane.Now() })
+	return wait
+}

@@ -27,6 +27,8 @@ type Request struct {
 	// may then pass at once, and set the Leadership that the caller is to check.
 	CallerChecks bool
 	Leadership   *wire.Leadership
+	// NoLease keeps its barrier from leaning on clocks, although its operation may.
+	NoLease bool
 	// Proposed must be set once the request may yet take effect. From then on
 	// the host says OUTCOME_UNKNOWN instead of "nothing was written".
 	Proposed bool

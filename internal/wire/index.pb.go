@@ -135,11 +135,13 @@ type Mutation struct {
 	// Where in the key the sort fields begin, and where the record's key does.
 	SortAt   uint32 `protobuf:"varint,4,opt,name=sort_at,json=sortAt,proto3" json:"sort_at,omitempty"`
 	RecordAt uint32 `protobuf:"varint,5,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
-	// A Document: what a row shows.
+	// A Document: what a row shows. In a unique index it is the whole record, or empty.
 	Fields []byte `protobuf:"bytes,6,opt,name=fields,proto3" json:"fields,omitempty"`
 	// The change's LSN, or in a chunk the record's version.
-	Version       api.LSN  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
-	Attempt       *Attempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Version api.LSN  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Set by a repair, the one change that leaves its record at an older version.
+	RecordVersion api.LSN `protobuf:"varint,9,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *Mutation) GetAttempt() *Attempt {
 		return x.Attempt
 	}
 	return nil
+}
+
+func (x *Mutation) GetRecordVersion() api.LSN {
+	if x != nil {
+		return x.RecordVersion
+	}
+	return 0
 }
 
 // FullDisk names a node whose disk cannot take every write.
@@ -625,10 +634,12 @@ func (x *FlushReply) GetLagMs() uint32 {
 
 // Intent places a claim on a unique index, and a leave mark on any other.
 type Intent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	RecordAt      uint32                 `protobuf:"varint,2,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
-	Attempt       *Attempt               `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	RecordAt uint32                 `protobuf:"varint,2,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
+	Attempt  *Attempt               `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// It is a leave mark, and not a claim.
+	Mark          bool `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +693,13 @@ func (x *Intent) GetAttempt() *Attempt {
 		return x.Attempt
 	}
 	return nil
+}
+
+func (x *Intent) GetMark() bool {
+	if x != nil {
+		return x.Mark
+	}
+	return false
 }
 
 // Chunk is one piece of a source's scan.
@@ -1142,7 +1160,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\"C\n" +
 	"\aAttempt\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xba\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xea\x02\n" +
 	"\bMutation\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12,\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Mutation.OpR\x02op\x12\x10\n" +
@@ -1151,7 +1169,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\trecord_at\x18\x05 \x01(\rR\brecordAt\x12\x16\n" +
 	"\x06fields\x18\x06 \x01(\fR\x06fields\x12!\n" +
 	"\aversion\x18\a \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x122\n" +
-	"\aattempt\x18\b \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"&\n" +
+	"\aattempt\x18\b \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12.\n" +
+	"\x0erecord_version\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\rrecordVersion\"&\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -1193,11 +1212,12 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"FlushReply\x12\x1a\n" +
 	"\x06lag_ms\x18\x01 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
-	"\a_lag_ms\"k\n" +
+	"\a_lag_ms\"\x7f\n" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
-	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\"k\n" +
+	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\bR\x04mark\"k\n" +
 	"\x05Chunk\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x19\n" +

@@ -49,6 +49,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.RecordAt = m.RecordAt
 	r.Version = m.Version
 	r.Attempt = m.Attempt.CloneVT()
+	r.RecordVersion = m.RecordVersion
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -208,6 +209,7 @@ func (m *Intent) CloneVT() *Intent {
 	r := new(Intent)
 	r.RecordAt = m.RecordAt
 	r.Attempt = m.Attempt.CloneVT()
+	r.Mark = m.Mark
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -482,6 +484,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if !this.Attempt.EqualVT(that.Attempt) {
 		return false
 	}
+	if this.RecordVersion != that.RecordVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -701,6 +706,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if !this.Attempt.EqualVT(that.Attempt) {
+		return false
+	}
+	if this.Mark != that.Mark {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1040,6 +1048,11 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordVersion))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -1508,6 +1521,16 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Mark {
+		i--
+		if m.Mark {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -2043,6 +2066,9 @@ func (m *Mutation) SizeVT() (n int) {
 		l = m.Attempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecordVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2207,6 +2233,9 @@ func (m *Intent) SizeVT() (n int) {
 	if m.Attempt != nil {
 		l = m.Attempt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Mark {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2703,6 +2732,25 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordVersion", wireType)
+			}
+			m.RecordVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordVersion |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3745,6 +3793,26 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Mark = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,12 +30,14 @@ func (r *Request) Priority() Priority {
 // Its caller may then make the ReadIndex round itself, while the request is on its way.
 func (r *Request) OnlyReads() bool { return r.GetRead() != nil }
 
-// MayUseLease reports whether a request's barrier may lean on the rate of clocks. Lookups in an index may, and so may
-// leave marks, which serve nothing else. (A claim is an intent too, but is logged instead of passing a barrier.)
+// MayUseLease reports whether a request's barrier may lean on the rate of clocks.
+// Lookups in an index may, and so may leave marks, which serve nothing else.
 func (r *Request) MayUseLease() bool {
-	switch r.GetOp().(type) {
-	case *Request_Query, *Request_Bucket, *Request_Relay, *Request_Intent:
+	switch op := r.GetOp().(type) {
+	case *Request_Query, *Request_Bucket, *Request_Relay:
 		return true
+	case *Request_Intent:
+		return op.Intent.Mark
 	}
 	return false
 }

@@ -29,7 +29,7 @@ type Digest struct {
 	Shard    api.ShardID `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Key      []byte      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	RecordAt uint32      `protobuf:"varint,3,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
-	// A hash of its fields.
+	// A hash of its fields, and of the version if those are a whole record.
 	Fields uint64 `protobuf:"fixed64,4,opt,name=fields,proto3" json:"fields,omitempty"`
 	// At an index shard: the change that wrote it.
 	Version       api.LSN `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`

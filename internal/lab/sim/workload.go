@@ -54,7 +54,7 @@ func newWorkload(w *world) *workload {
 	l := &workload{world: w, userCount: between(s, 2, 8), orderCount: oneOf(s, 3, 8, 24), pause: oneOf[time.Duration](s, 30, 100, 200) * time.Millisecond}
 	define := func(table, name string, values int, def *api.IndexDefinition) *shopIndex {
 		def.Shards = uint32(between(s, 1, 3))
-		def.CheckOnRead = !def.Unique && s.chance(25)
+		def.CheckOnRead = s.chance(25)
 		return &shopIndex{history.Definition(table, name, def), def, values}
 	}
 	l.byEmail = define(users, "by_email", between(s, 2, 6), &api.IndexDefinition{Partition: []string{"email"}, Unique: true, CaseInsensitive: true})

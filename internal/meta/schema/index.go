@@ -11,6 +11,9 @@ import (
 // MaxEntryKeyBytes bounds an entry's key.
 const MaxEntryKeyBytes = 4 << 10
 
+// MaxCarriedBytes bounds the records that the entries of a unique index carry. A lookup reads a larger one at its base shard.
+const MaxCarriedBytes = 4 << 10
+
 // Index is an index's definition, prepared for use. It never changes.
 type Index struct {
 	def *api.IndexDefinition
@@ -36,7 +39,7 @@ type Entry struct {
 	Key              []byte
 	SortAt, RecordAt int
 	// Fields has the key, indexed, where and included fields. Unless some are nested,
-	// their order does not depend on the record's. It is nil in a unique index.
+	// their order does not depend on the record's. In a unique index it is the whole record, or nil.
 	Fields record.Doc
 }
 
@@ -103,6 +106,10 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 		values = nil
 	}
 	size := keySize
+	carries := x.def.Unique && !x.def.CheckOnRead && len(doc) <= MaxCarriedBytes
+	if carries {
+		size += len(doc)
+	}
 	for i, v := range values {
 		if v != nil {
 			size += record.FieldSize(x.names[i], v)
@@ -111,6 +118,8 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 	memory := append(append(make([]byte, 0, size), key...), recordKey...)
 	e := Entry{Key: slices.Clip(memory), SortAt: sortAt, RecordAt: len(key)}
 	switch {
+	case carries:
+		e.Fields = append(memory[keySize:], doc...)
 	case x.def.Unique:
 	case x.nested:
 		e.Fields = project(doc, x.names)
@@ -123,6 +132,14 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 		}
 	}
 	return e, true, nil
+}
+
+// Digest hashes what an entry shows of its record. One that carries the record shows its version too.
+func (x *Index) Digest(fields []byte, version api.LSN) uint64 {
+	if x.def.Unique && len(fields) > 0 {
+		return Hash(fields) ^ uint64(version)
+	}
+	return Hash(fields)
 }
 
 // findNested fills in the values that decide whether and where a record has an entry.

@@ -115,7 +115,7 @@ func TestEntry(t *testing.T) {
 func TestUniqueEntryIgnoresCase(t *testing.T) {
 	e, _, _ := byEmail.Entry(doc(`{"id":1,"email":"ÉVA@Example.com"}`), []byte("k"))
 	value, _ := byEmail.Value(doc(`{"email":"éva@example.COM"}`))
-	if string(value) != "péva@example.com\x00" || string(e.Key) != string(value)+"k" || e.SortAt != e.RecordAt || e.Fields != nil {
+	if string(value) != "péva@example.com\x00" || string(e.Key) != string(value)+"k" || e.SortAt != e.RecordAt || e.Fields.String() != `{"id":1,"email":"ÉVA@Example.com"}` {
 		t.Errorf("entry %+v, value %q", e, value)
 	}
 }

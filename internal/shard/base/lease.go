@@ -11,7 +11,7 @@ import (
 )
 
 // An index shard trusts this shard's unmarked rows only under a lease. While
-// one may be out, a commit that removes an entry first places a leave mark on
+// one may be out, a commit that removes an entry, or outdates the record that one carries, first places a leave mark on
 // it. A dead index shard must not stop writes, so when marks fail the leader
 // stops granting, waits out the last lease, and commits unmarked. The index
 // shard then checks this source's rows on read. model/lease.pml checks this.
@@ -72,7 +72,7 @@ func (w *write) noteRemoval(f *feed, term api.Term) {
 // marked reports whether a build's shards may hold leases. None is granted
 // before READY is logged, and no commit straddles that.
 func (b *build) marked() bool {
-	return b.State != api.Index_BUILDING && !b.Definition.Unique && !b.Definition.CheckOnRead
+	return b.State != api.Index_BUILDING && !b.Definition.CheckOnRead
 }
 
 // grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
@@ -91,10 +91,11 @@ func (l *leader) grant(b *build, f *feed, term api.Term, now time.Duration) bool
 }
 
 // leasesOutlive reports whether a definition removes a build whose shards may
-// still trust unmarked rows. It must then wait.
+// still trust unmarked rows. It must then wait. A unique build need not: its removal
+// lets duplicates in, so the catalog orders it only once all its shards have logged their fences.
 func (l *leader) leasesOutlive(table *api.Table) bool {
 	for _, b := range l.builds {
-		if table.Dropping || !b.marked() || kept(topology.Build(table, b.Build)) {
+		if table.Dropping || !b.marked() || b.Definition.Unique || kept(topology.Build(table, b.Build)) {
 			continue
 		}
 		for _, r := range b.Ranges {
@@ -114,7 +115,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 		return
 	}
 	w.intend(leave)
-	l.term.Call(leave.Shard, intentFor(leave, w), markTimeout, func(reply *wire.Reply) {
+	l.term.Call(leave.Shard, intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			f.noGrantUntil = l.term.Now() + noGrantTime
 		}

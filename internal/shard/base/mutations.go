@@ -21,16 +21,23 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		return shard.AsError(err)
 	}
 
+	stays := had && has && bytes.Equal(before.Key, after.Key)
+	// An entry that carries its record is outdated by any write, if only in its version.
+	carried := b.Definition.Unique && len(before.Fields) > 0
+	mark := func(m *wire.Mutation) {
+		if b.marked() {
+			w.leaves = append(w.leaves, leaving{m, l.feedOf(b, m.Shard)})
+		}
+	}
+
 	var width uint32
 	if had {
 		width = b.widthOf(old, valueOf(before))
-		if !has || !bytes.Equal(before.Key, after.Key) {
-			leave := b.mutation(wire.Mutation_DELETE, before, width)
-			c.Mutations = append(c.Mutations, leave)
-			if b.marked() {
-				w.leaves = append(w.leaves, leaving{leave, l.feedOf(b, leave.Shard)})
-			}
-		}
+	}
+	if had && !stays {
+		leave := b.mutation(wire.Mutation_DELETE, before, width)
+		c.Mutations = append(c.Mutations, leave)
+		mark(leave)
 	}
 	if !has {
 		return nil
@@ -44,13 +51,15 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	if width != b.frozenWidth(value) {
 		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width})
 	}
-	arrives := !had || !bytes.Equal(before.Key, after.Key)
-	if arrives || !bytes.Equal(before.Fields, after.Fields) {
-		put := b.mutation(wire.Mutation_PUT, after, width)
-		c.Mutations = append(c.Mutations, put)
-		if arrives && b.Definition.Unique {
-			w.claims = append(w.claims, put)
-		}
+	if stays && !carried && bytes.Equal(before.Fields, after.Fields) {
+		return nil
+	}
+	put := b.mutation(wire.Mutation_PUT, after, width)
+	c.Mutations = append(c.Mutations, put)
+	if stays && carried {
+		mark(put)
+	} else if !stays && b.Definition.Unique {
+		w.claims = append(w.claims, put)
 	}
 	return nil
 }

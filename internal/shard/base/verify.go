@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -24,7 +23,7 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 		e, unindexable := b.putFor(key, stored)
 		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
 		if e != nil {
-			expected.Entry = &wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: schema.Hash(e.Fields)}
+			expected.Entry = &wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: b.schema.Digest(e.Fields, stored.Version)}
 		}
 		reply.Records = append(reply.Records, expected)
 		size += len(stored.Record)
@@ -64,6 +63,7 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 	} else if b.Definition.Unique {
 		// While the entry was missing, another record may have taken the value.
 		w.claims = append(w.claims, mutation)
+		mutation.RecordVersion = now.Version
 	}
 	w.commit.Mutations = append(w.commit.Mutations, mutation)
 	return nil

@@ -39,7 +39,7 @@ type attempt struct {
 	claims []*wire.Mutation
 	// The mutations for which an intent may have been placed.
 	intended []*wire.Mutation
-	// The mutations that still need a leave mark, and how each was announced in the end.
+	// The mutations that need a leave mark, and how each was announced in the end.
 	leaves   []leaving
 	removals []removal
 }
@@ -178,49 +178,61 @@ func (l *leader) evaluate(w *write) *api.Error {
 	return nil
 }
 
-// placeIntents places the claims one by one, then all the marks at once.
+// placeIntents places all the marks at once, and meanwhile the claims one by one.
+// The attempt is decided only when all have ended, since a mark is counted until then (see removal).
 func (l *leader) placeIntents(w *write) {
-	switch {
-	case w.req.Answered():
-		l.abort(w, api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed"))
-	case len(w.claims) > 0:
-		l.claim(w)
-	case len(w.leaves) > 0:
-		leaves, left := w.leaves, len(w.leaves)
-		w.leaves = nil
-		for _, leave := range leaves {
-			l.mark(w, leave.mutation, leave.feed, func() {
-				left--
-				if left == 0 {
-					l.placeIntents(w)
-				}
-			})
-		}
-	default:
+	if len(w.claims)+len(w.leaves) == 0 && !w.req.Answered() {
 		l.decide(w)
+		return
 	}
+	var refusal *api.Error
+	left := len(w.leaves) + 1
+	ended := func() {
+		left--
+		switch {
+		case left > 0:
+		case refusal != nil:
+			l.abort(w, refusal)
+		case w.req.Answered():
+			l.abort(w, api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed"))
+		default:
+			l.decide(w)
+		}
+	}
+	for _, leave := range w.leaves {
+		l.mark(w, leave.mutation, leave.feed, ended)
+	}
+	l.claim(w, func(err *api.Error) {
+		refusal = err
+		ended()
+	})
 }
 
-func (l *leader) claim(w *write) {
+// claim calls done once all the claims are granted, one is refused, or the caller has gone.
+func (l *leader) claim(w *write, done func(refusal *api.Error)) {
+	if len(w.claims) == 0 || w.req.Answered() {
+		done(nil)
+		return
+	}
 	claim := w.claims[0]
-	w.claims = w.claims[1:]
 	w.intend(claim)
 	failpoint.Hit("claim-sending")
-	l.term.Call(claim.Shard, intentFor(claim, w), min(w.req.Deadline-l.term.Now(), claimTimeout), func(reply *wire.Reply) {
+	l.term.Call(claim.Shard, intentFor(claim, w, false), min(w.req.Deadline-l.term.Now(), claimTimeout), func(reply *wire.Reply) {
 		switch err := reply.Error; err.GetCode() {
 		case api.Error_UNSPECIFIED:
 			failpoint.Hit("claim-granted")
-			l.placeIntents(w)
+			w.claims = w.claims[1:]
+			l.claim(w, done)
 		case api.Error_DUPLICATE, api.Error_OVERLOADED, api.Error_INDEX_NOT_READY:
-			l.abort(w, err)
+			done(err)
 		default:
-			l.abort(w, api.Errorf(api.Error_UNAVAILABLE, "a unique value could not be claimed: %s", err.Message))
+			done(api.Errorf(api.Error_UNAVAILABLE, "a unique value could not be claimed: %s", err.Message))
 		}
 	})
 }
 
-func intentFor(e *wire.Mutation, w *write) *wire.Request {
-	return &wire.Request{Op: &wire.Request_Intent{Intent: &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: w.commit.Attempt}}}
+func intentFor(e *wire.Mutation, w *write, mark bool) *wire.Request {
+	return &wire.Request{Op: &wire.Request_Intent{Intent: &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: w.commit.Attempt, Mark: mark}}}
 }
 
 // abort logs that the attempt will never commit, which frees its intents.
@@ -252,7 +264,7 @@ func final(err *api.Error) bool {
 // the resolved watermark past every attempt that has been proposed.
 func (l *leader) decide(w *write) {
 	c := w.commit
-	invariant.Check(c.Refusal != nil || len(w.claims)+len(w.leaves) == 0, "a write commits only after all its intents have been placed")
+	invariant.Check(c.Refusal != nil || len(w.claims) == 0 && len(w.removals) == len(w.leaves), "a write commits only after all its intents have been placed")
 	invariant.Check(!c.Attempt.Before(l.state.Resolved), "the resolved watermark never passes an attempt that is under way")
 	l.live = slices.DeleteFunc(l.live, func(other *write) bool { return other == w })
 	c.Resolved = l.lastSequence + 1

@@ -103,6 +103,8 @@ func (v *followerView) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entr
 	v.state.Scan(lo, hi, p.Descending, func(e state.Entry) bool { return visit(e, false) })
 }
 
+func (v *followerView) Trusts(state.Entry) bool { return false }
+
 func (v *followerView) Lag() freshness.Lag {
 	return v.flushed.leaderLag.Plus(v.flushed.askedAt.Age(freshness.Now(v.env)))
 }

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/query"
@@ -32,7 +31,7 @@ func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
 func digests(s *state.State, ask *wire.Inspect) *wire.InspectReply {
 	reply, size := &wire.InspectReply{}, 0
 	add := func(e state.Entry) {
-		digest := &wire.Digest{Shard: s.ID, Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: schema.Hash(e.Fields), Version: e.Version}
+		digest := &wire.Digest{Shard: s.ID, Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: s.Schema.Digest(e.Fields, e.Version), Version: e.Version}
 		reply.Entries = append(reply.Entries, digest)
 		size += len(e.Fields)
 	}

@@ -83,6 +83,7 @@ func (l *leader) Serve(req *shard.Request) {
 		l.early = append(l.early, req)
 		return
 	}
+	req.NoLease = l.state.Index.Definition.CheckOnRead
 	switch op := req.Op.(type) {
 	case *wire.Request_Query:
 		l.queries.Serve(req, op.Query)
@@ -108,10 +109,10 @@ func (l *leader) serveSource(req *shard.Request) {
 	case fromSource && req.GetFeed() != nil:
 		req.Reply(nil)
 		l.ingest.Push(source, req.GetFeed())
+	case fromSource && req.GetIntent().GetMark():
+		l.ingest.Mark(req, source, req.GetIntent())
 	case fromSource && req.GetIntent() != nil && l.state.Unique():
 		l.claims.Place(req, source, req.GetIntent())
-	case fromSource && req.GetIntent() != nil:
-		l.ingest.Mark(req, source, req.GetIntent())
 	case fromSource && req.GetChunk() != nil:
 		l.ingest.TakeChunk(req, source, req.GetChunk())
 	default:
@@ -124,7 +125,7 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	if !l.started() {
 		return nil
 	}
-	if claim := req.GetIntent(); claim != nil && l.state.Unique() {
+	if claim := req.GetIntent(); claim != nil && !claim.Mark {
 		return l.state.PrefetchHolders(claim.Key[:claim.RecordAt])
 	}
 	if req.GetQuery() == nil {
@@ -231,6 +232,8 @@ func (v *leaderView) Await(req *shard.Request, positions []token.Position, read 
 func (v *leaderView) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
 	v.ingest.Scan(p, lo, hi, visit)
 }
+
+func (v *leaderView) Trusts(e state.Entry) bool { return v.ingest.Trusts(e) }
 
 func (v *leaderView) Lag() freshness.Lag { return v.ingest.Lag() }
 

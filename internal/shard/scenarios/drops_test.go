@@ -10,7 +10,7 @@ import (
 // A hit needs no barrier, so a deposed leader answers it just as a follower does.
 func TestAReplicaThatNeverHearsOfTheDropFindsNoRecord(t *testing.T) {
 	s := begin(t)
-	emails := s.ready(unique("email"))
+	emails := s.ready(uniqueHints("email"))
 	s.signUp("ann", "a@x").succeeds()
 	emails.shard().View = s.View()
 	emails.lookUp("a@x").shows("ann")
@@ -33,7 +33,7 @@ func TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing(t *testing.T) {
 // The catalog may by then have let another base shard take a duplicate.
 func TestABaseShardVouchesForNoHitInARetiringIndex(t *testing.T) {
 	s := begin(t)
-	emails := s.ready(unique("email"))
+	emails := s.ready(uniqueHints("email"))
 	s.signUp("ann", "a@x").succeeds()
 	emails.shard().View = s.View()
 	emails.becomes(api.Index_RETIRING)

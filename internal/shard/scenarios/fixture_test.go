@@ -231,6 +231,11 @@ func unique(field string) *api.IndexDefinition {
 	return &api.IndexDefinition{Partition: []string{field}, Unique: true}
 }
 
+// uniqueHints is a unique index whose entries carry no records, so that its leader reads them as every follower does.
+func uniqueHints(field string) *api.IndexDefinition {
+	return &api.IndexDefinition{Partition: []string{field}, Unique: true, CheckOnRead: true}
+}
+
 func openOrders() *api.IndexDefinition {
 	return &api.IndexDefinition{Partition: []string{"merchant"}, Sort: []string{"at"}, Where: doc(`"open":true`), Include: []string{"note"}}
 }

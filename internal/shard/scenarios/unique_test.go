@@ -282,7 +282,7 @@ func TestAWriteRefusedItsSecondValueFreesItsFirst(t *testing.T) {
 
 func TestOnlyAConfirmedLeaderSaysThatNobodyHasAnEmail(t *testing.T) {
 	s := begin(t)
-	emails := s.ready(unique("email"))
+	emails := s.ready(uniqueHints("email"))
 	s.signUp("ann", "a@x").succeedsAtOnce()
 	s.Hold(barriers(emails.shard()))
 	emails.lookUp("a@x").shows("ann")

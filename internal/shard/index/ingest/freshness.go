@@ -58,9 +58,7 @@ func (in *Ingester) provenForAll() *proven {
 // Lag returns how far behind the visible entries may be. The source that has gone longest without a proof decides.
 func (in *Ingester) Lag() freshness.Lag { return in.provenForAll().current.Age(freshness.Now(in.term)) }
 
-func (in *Ingester) usesLeases() bool {
-	return !in.state.Unique() && !in.state.Index.Definition.CheckOnRead
-}
+func (in *Ingester) usesLeases() bool { return !in.state.Index.Definition.CheckOnRead }
 
 // wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
 // It is also false while this shard's log stands still. The leader has then likely lost its majority,
@@ -80,6 +78,9 @@ func (in *Ingester) leasesNow() leases {
 	now := freshness.Now(in.term)
 	return leases{now: now, all: in.provenForAll().leased(now)}
 }
+
+// Trusts is for a single entry, which was read just now.
+func (in *Ingester) Trusts(e state.Entry) bool { return in.trusts(e, in.leasesNow()) }
 
 // trusts reports whether an entry is known to match its record: it is unmarked, and its source's lease holds.
 func (in *Ingester) trusts(e state.Entry, l leases) bool {

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A leave mark says that a write may be about to remove an entry. It is not logged. It only limits what a
+// A leave mark says that a write may be about to remove an entry, or to outdate the record that it carries. It is not logged. It only limits what a
 // lease vouches for, and leases end with their leader's term, so it need last no longer. The source is told
 // which term that is, and grants a later one no lease until the marked attempt is decided (base/lease.go).
 

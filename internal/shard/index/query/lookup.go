@@ -10,23 +10,37 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A lookup takes a unique value's holders as hints, and reads their records. A hit needs no barrier here, since the
-// base shard vouches for it wherever the hint came from. A miss does. After a barrier the value's owner is among
-// its holders, so if none of those has the value, there was an instant during the call when nobody had it.
+// After a barrier a unique value's owner is among its holders. An entry that carries its record, and that the
+// View trusts, is that record as it is now, so it is the answer. Any other holder is only a hint, and its record is
+// read at its base shard. If none of them has the value, there was an instant during the call when nobody had it.
 //
-// All of a unique index is in its replicated state, so this is the same on a leader and on a follower.
+// A hit that a base shard has vouched for is right wherever its hint came from, and so needs no barrier here.
 
 func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
-	s.findOwner(req, p, s.state.Holders(p.Value), func() {
+	afterBarrier := func() {
 		s.env.Barrier(req, func() {
 			if err := s.state.Refusal(s.env.View()); err != nil {
 				req.Fail(err)
 				return
 			}
-			s.findOwner(req, p, s.state.Holders(p.Value), func() { s.replyWithOwner(req, nil, 0) })
+			holders := s.state.Holders(p.Value)
+			if len(holders) == 1 && s.answers(holders[0]) {
+				s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
+				return
+			}
+			s.findOwner(req, p, holders, func() { s.replyWithOwner(req, nil, 0) })
 		})
-	})
+	}
+	holders := s.state.Holders(p.Value)
+	if len(holders) == 1 && s.answers(holders[0]) {
+		afterBarrier()
+	} else {
+		s.findOwner(req, p, holders, afterBarrier)
+	}
 }
+
+// answers reports whether a holder's entry can stand in for its record.
+func (s *Server) answers(h state.Holder) bool { return len(h.Fields) > 0 && s.view.Trusts(h.Entry) }
 
 // lookUpHit leaves a miss to the leader. It returns false if it can tell at once that it has one.
 func (s *Server) lookUpHit(req *shard.Request, p *schema.Plan) bool {
@@ -52,15 +66,20 @@ func (s *Server) findOwner(req *shard.Request, p *schema.Plan, holders []state.H
 	s.readRecords(req, s.state.SourceOf(h.RecordKey()), read, func(reply *wire.ReadReply) {
 		doc, version := reply.Records[0], reply.Versions[0]
 		now, indexed := s.entryOf(doc, version, h.RecordKey())
-		switch {
-		case !indexed || !bytes.Equal(now.Key, h.Key):
+		if indexed && bytes.Equal(now.Key, h.Key) {
+			s.replyIfAccepted(req, p, doc, version)
+		} else {
 			s.findOwner(req, p, holders[1:], missed)
-		case p.Accepts(doc):
-			s.replyWithOwner(req, doc, version)
-		default:
-			s.replyWithOwner(req, nil, 0)
 		}
 	})
+}
+
+// replyIfAccepted answers with a value's owner, unless the query's filter refuses it.
+func (s *Server) replyIfAccepted(req *shard.Request, p *schema.Plan, doc []byte, version api.LSN) {
+	if !p.Accepts(doc) {
+		doc, version = nil, 0
+	}
+	s.replyWithOwner(req, doc, version)
 }
 
 // replyWithOwner answers with one record, or with none if the version is 0.

@@ -30,7 +30,7 @@ import (
 // catalogPause is how often a query looks whether its node has heard that the index is ready.
 const catalogPause = 20 * time.Millisecond
 
-// View is the entries of an ordinary index, as one replica can offer them to pages.
+// View is the entries of an index, as one replica can offer them to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
 type View interface {
 	// Await calls read once Scan reflects some positions of the sources' logs. It also sees to it
@@ -38,6 +38,8 @@ type View interface {
 	Await(req *shard.Request, positions []token.Position, read func())
 	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
+	// Trusts reports whether an entry that was just read is known to match its record now.
+	Trusts(state.Entry) bool
 	// Lag returns how far behind Scan may be.
 	Lag() freshness.Lag
 	// Expensive reports whether pages cost so much at present that identical queries should be coalesced.

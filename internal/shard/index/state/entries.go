@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -18,7 +19,7 @@ type Entry struct {
 	RecordAt int
 	// Version is that of the record, as of the change that wrote the entry.
 	Version api.LSN
-	// Fields are those that a page returns.
+	// Fields are those that a page returns. In a unique index they are the whole record, or empty.
 	Fields []byte
 }
 
@@ -97,7 +98,7 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 		m.owners.Forget(change.Key[:change.RecordAt])
 	}
 	m.key = entryKey(m.key[:0], change.Key)
-	m.value = binary.AppendUvarint(m.value[:0], uint64(change.Version))
+	m.value = binary.AppendUvarint(m.value[:0], uint64(cmp.Or(api.LSN(change.RecordVersion), change.Version)))
 	if change.Op == wire.Mutation_PUT {
 		m.value = append(binary.AppendUvarint(m.value, uint64(change.RecordAt)), change.Fields...)
 		m.space.Set(m.key, m.value)

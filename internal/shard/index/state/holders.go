@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -81,21 +83,23 @@ func (s *State) Rivals(claim *wire.Intent) []Holder {
 	return slices.DeleteFunc(s.Holders(claim.Key[:claim.RecordAt]), func(h Holder) bool { return bytes.Equal(h.Key, claim.Key) })
 }
 
-// EntriesOf returns the entries of a unique value, perhaps without their fields.
+// EntriesOf returns the entries of a unique value.
 func (s *State) EntriesOf(value []byte) []Entry {
 	if owner, cached := s.owners.Get(value); cached {
 		if len(owner) == 0 {
 			return nil
 		}
 		version, n := binary.Uvarint(owner)
-		return []Entry{{Key: owner[n:], RecordAt: len(value), Version: api.LSN(version)}}
+		key, k := protowire.ConsumeBytes(owner[n:])
+		return []Entry{{Key: key, RecordAt: len(value), Version: api.LSN(version), Fields: owner[n+k:]}}
 	}
 	entries := s.readEntriesOf(value)
 	switch len(entries) {
 	case 0:
 		s.owners.Set(value, nil)
 	case 1:
-		s.scratch = append(binary.AppendUvarint(s.scratch[:0], uint64(entries[0].Version)), entries[0].Key...)
+		e := entries[0]
+		s.scratch = append(protowire.AppendBytes(binary.AppendUvarint(s.scratch[:0], uint64(e.Version)), e.Key), e.Fields...)
 		s.owners.Set(value, s.scratch)
 	}
 	return entries

@@ -19,7 +19,7 @@ func (s *State) TooManyIntents(rng *rand.Rand) *api.Error {
 }
 
 // Intents holds what writes have announced before they commit: a unique index's claims, or the leave marks
-// of another index's leader. An intent is never dropped for its age, since only its source's log can say
+// of an index's leader. An intent is never dropped for its age, since only its source's log can say
 // that its attempt is decided. Intents usually live for milliseconds, so they are kept in memory.
 type Intents struct {
 	unique bool
@@ -28,7 +28,7 @@ type Intents struct {
 	bySource [][]*wire.Intent
 }
 
-// NewIntents makes an empty set of claims if the index is unique, and otherwise one of marks.
+// NewIntents makes an empty set of claims if unique is set, and otherwise one of marks.
 func NewIntents(sources int, unique bool) Intents {
 	return Intents{unique: unique, bySlot: map[string]*wire.Intent{}, bySource: make([][]*wire.Intent, sources)}
 }

@@ -37,7 +37,7 @@ type State struct {
 	claims  Intents
 	sources map[api.ShardID]int // by shard id
 
-	// owners holds, by unique value, the version and key of its one entry, or nothing
+	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.
 	owners  *cache.Cache
 	scratch []byte

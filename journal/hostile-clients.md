@@ -2,7 +2,7 @@
 
 **In short.** Every call is charged to an account, and an account may hold three times what is still free: of connections, of memory, and of a shard's places.
 What takes time and holds nothing goes through a leaky bucket for each account. Under eight attacks no lookup of a bystander failed, and no node of 512 MiB took more than 310.
-Our goal was that the bystander's p99 at most doubles. **Under large pages it does not hold** (0.7 to 5.4 ms), and under abandoned large queries it was just missed.
+Our goal was that the bystander's p99 at most doubles. **It does not yet always hold**: under large pages it rose 1.5 to 2.3 times (8 to 10 before), and beside the widest table that is accepted 2.1 to 3.3 times (7 to 12 before).
 
 ## The problem
 
@@ -79,9 +79,40 @@ Each cell is the p99 in ms, calm and then attacked. Other work kept the machine'
 **The ordinary path** gained a few uncontended locks and allocations. With the standard mix at 10,000 a second the nodes took 247 and 263 µs for an operation before, and 250 and 262 after.
 Offered 80,000, three nodes of 256 MiB answered 56,000 to 65,000 before and 55,000 to 69,000 after, in five runs each.
 
+## Where the bystander waited
+
+In the runs above the shop shared a process with the attackers, and all shared the CPUs. Now it has its own, and the shop, the attackers and each node keep to two CPUs.
+A hundred attackers also start at once again. To find the waits, we logged each stretch of over 0.4 ms in which a lane or the loop gave lookups no chance.
+
+Each cell is the p99 in ms, calm and then attacked, of one run of 9 s each. Other work kept the machine at a load of 50 to 80, and the benchmark had a raised priority and a time slice of 0.3 ms.
+On a quiet machine the calm p99 is about 0.8 ms, so the ratios there may be worse.
+
+| Attack | Before | After |
+|---|---|---|
+| Queries of 2 MB, abandoned | 2.0, 2.0; 1.8, 2.0; 1.5, 1.9 | 1.5, 1.9; 1.4, 1.8; 1.4, 1.6 |
+| 100 readers of full pages | 1.1, 10.9; 1.2, 12.8; 1.7, 13.4 | 1.4, 2.4; **1.2, 2.7**; 1.8, 2.7 |
+| A table of 300 shards with an index of 112 | 1.7, 11.4; 1.6, 15.7; 1.2, 13.6 | **1.9, 3.9; 1.5, 4.0; 1.3, 4.3** |
+
+**Large pages.** We had believed that the throttle held them to 50 MB a second. But it waits after the work, and for 2 s at most, so 100 readers get 50 pages a second whatever those cost.
+Three steps, with the attacked p99 of one short run after each, against a calm of 0.7 to 0.9:
+
+1. The index shard rests after each of an account's large pages for 24 times as long as it took, as background work does, but only while the lane serves another account (3.4 and 3.7).
+   Each account has its own queue, or a bystander's one large page would wait for a hundred rests. A page like one that is queued joins it without asking its sources.
+2. Meanwhile a round fetches 256 KB or one record, instead of 2 MB, so that no link or lane has several records in a row (2.4).
+3. A large frame borrows its buffer (1.7).
+
+The price is that such a reader gets a few pages of 2 MB a second from a shard on a shared node. Alone on it, it is not held back. Of the slow lookups that remain, a third come as the hundred readers connect.
+
+**Abandoned queries** held up no lane. We take the cost to be the CPU and the garbage of reading and decoding 2 MB, which came before the wait. Now the wait comes first, and a call that has had the longest wait is refused.
+The runs above cannot tell before from after. One more run before gave 1.0 and 3.2.
+
+**The wide table.** All its 33,600 refreshes wait for ReadIndex rounds, and a round's answer is an urgent event, which cannot yield. One frame of answers kept a lane for up to 25 ms.
+Routine work now goes on in an ordinary event, and the stretches of over 0.4 ms fell from 410 to 130 ms in 3 s on three nodes. What remains is decoding the frames on the loop, and a collection of 15 to 30 ms every second or two.
+
 ## What is left
 
 - A flood of valid, ordinary lookups is only shed. The bystander is not refused, but waits in the same lane.
 - Many keys, or many addresses, together leave little: 1/(3k+1) for k of them. A flood from the caller's own address can evict it in mid-handshake.
-- A cancel ends a query at its first shard. Calls that it has made to other buckets, a forwarded request and a coalesced page run to their deadlines, and stay charged.
+- Gets and scans of large records, and pages that are large by their included fields, have no rests.
+- A cancel between nodes is sent once. If it is lost, that shard's work runs to its deadline.
 - A stream's unread input, up to its window of 64 KiB, and HTTP replies other than records and the catalog, are covered only by the flat charge for a call.

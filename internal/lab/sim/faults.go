@@ -14,11 +14,9 @@ const longest = 6 * time.Second
 // planFaults draws which kinds of fault this schedule has, and then when. A
 // schedule with few kinds goes deeper into each than one with all of them.
 func (w *world) planFaults(within time.Duration) {
-	// A lease outlives one of these, but not a wall clock that is set back while the other stands still.
-	clockFault := oneOf(w.schedule, w.jumpClock, w.suspendOne)
 	all := []func(){
 		w.crashOne, w.crashOne, w.crashMany, w.stopGently, w.freezeOne, w.isolateOne, w.isolateOne, w.split, w.cutOneLink,
-		w.cutPair, w.healRaggedly, w.handOverLate, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, clockFault, w.drainOne, w.addMachine,
+		w.cutPair, w.healRaggedly, w.handOverLate, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, w.upsetClock, w.drainOne, w.addMachine,
 		w.changeReplicas,
 		w.fillDisks,
 	}
@@ -123,14 +121,16 @@ func (w *world) crashMany() {
 	}
 }
 
-// stopGently lets a node hand over its leadership first.
-func (w *world) stopGently() {
-	if p := w.victim().process; p != nil {
-		w.note("%s is asked to stop", p.machine)
+func (w *world) stopGently() { w.victim().stopGently(w.upTo(time.Second)) }
+
+// stopGently gives a node some time to hand over its leadership first.
+func (m *machine) stopGently(d time.Duration) {
+	if p := m.process; p != nil {
+		m.note("%s is asked to stop", p.machine)
 		ended, cancel := context.WithCancel(context.Background())
 		cancel() // HandOver begins, and does not wait.
 		p.do(func() { p.host.HandOver(ended) })
-		w.during(w.upTo(time.Second), func() {
+		m.during(d, func() {
 			if p.hung() {
 				p.machine.swapTwins()
 			}
@@ -149,15 +149,6 @@ func (m *machine) freeze(d time.Duration) {
 		if m.chance(50) {
 			m.cut("what is sent to it is lost", d, func(_, to *machine) bool { return to == m })
 		}
-	}
-}
-
-// suspendOne freezes a machine together with its monotonic clock, as a hypervisor may.
-func (w *world) suspendOne() {
-	if p, d := w.victim().process, w.upTo(longest); p != nil && w.now >= p.thawAt {
-		w.note("for %v: %s is suspended", d, p.machine)
-		p.startedAt += d
-		p.freeze(d)
 	}
 }
 
@@ -285,12 +276,6 @@ func (w *world) slowLinks() {
 func (w *world) slowOneDisk() {
 	m := w.victim()
 	w.raise("the disk of "+m.String()+" is slow", w.upTo(longest), &m.slowDisk)
-}
-
-func (w *world) jumpClock() {
-	m, by := w.victim(), oneOf[time.Duration](w.schedule, -1, 1)*w.upTo(oneOf(w.schedule, 10*time.Second, 24*time.Hour))
-	w.note("the wall clock of %s jumps by %v", m, by)
-	m.wallError += by
 }
 
 func (w *world) drainOne() { w.drain(w.victim(), w.upTo(longest)) }

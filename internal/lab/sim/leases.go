@@ -14,12 +14,12 @@ import (
 
 // leases is what the leaders of one index shard have been told, and what happened to its entries.
 type leases struct {
-	granted  []lease
+	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
 }
 
-type lease struct {
+type grant struct {
 	source  api.ShardID
 	term    api.Term
 	through api.LSN

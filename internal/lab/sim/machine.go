@@ -80,6 +80,8 @@ type process struct {
 	replicas map[api.ShardID]*watched
 
 	startedAt time.Duration
+	// drift is how fast its monotonic clock gains, in percent.
+	drift time.Duration
 	// Until thawAt nothing runs, and what is due gathers in frozen.
 	thawAt time.Duration
 	frozen []func()
@@ -174,7 +176,7 @@ func (m *machine) start(run uint64) {
 	m.upgradeIfRefused()
 	m.note("%s starts as node %d", m, d.node)
 	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[api.ShardID]*watched{}}
-	p.format = m.newestFormat()
+	p.format, p.drift = m.newestFormat(), m.drawDrift()
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true
 	m.othersMayBeOld = m.othersMayBeOld || m != m.suspect && len(p.logs.Damage()) > 0
@@ -237,10 +239,6 @@ func (m *machine) diskLatency() time.Duration {
 	}
 	return m.upTo(m.diskDelay)
 }
-
-// Now and Wall make a process a lane.Clock.
-func (p *process) Now() time.Duration { return p.now - p.startedAt }
-func (p *process) Wall() time.Time    { return time.Unix(1e9, 0).Add(p.now + p.machine.wallError) }
 
 func (p *process) alive() bool { return p.machine.process == p }
 
@@ -314,7 +312,7 @@ func (p *process) turn() {
 			panic(fmt.Sprint(p.machine, " spins"))
 		}
 	}
-	if at := p.startedAt + next; at != p.alarmAt {
+	if at := p.whenNowIs(next); at != p.alarmAt {
 		p.alarmAt = at
 		p.after(at-p.now, p.wake)
 	}

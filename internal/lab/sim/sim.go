@@ -11,6 +11,7 @@
 // A schedule fails if
 //
 //   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);
+//   - a leader that has been replaced passes a barrier, or one outside an index leans on clocks (depose.go);
 //   - a lease vouches for an entry that is removed without a mark (leases.go);
 //   - replicas' checksums differ though no fault altered one, or agree though one did (consistency.go);
 //   - the clients' history breaks a promise (package checker); or
@@ -62,6 +63,7 @@ type Stats struct {
 	Damaged, DamagedPairs                     int
 	Compared, Differences, Fives              int
 	Drops, Upgrades, TooOld                   int
+	Leased                                    int
 	Random                                    RandomStats
 }
 
@@ -74,6 +76,7 @@ func (s *Stats) Add(t Stats) {
 		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
+		s.Leased + t.Leased,
 		s.Random.plus(t.Random),
 	}
 }
@@ -153,6 +156,8 @@ type settings struct {
 	// A grown cluster had one founder.
 	grown      bool
 	proxyAbove int
+	// Where clocks are drifting, some run fast. Machines are suspended, or else their wall clocks jump.
+	drifting, suspending bool
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -186,6 +191,8 @@ func Run(seed uint64, trace Trace) (result Result) {
 		upgrading:          s.chance(20),
 		succession:         s.chance(8),
 		checks:             consistency.Options{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
+		drifting:           s.chance(40),
+		suspending:         s.chance(50),
 		grown:              s.chance(15),
 	}}
 	defer func() {

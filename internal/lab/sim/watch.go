@@ -41,6 +41,7 @@ type watched struct {
 	shard.Machine
 	process *process
 	id      api.ShardID
+	kind    api.Shard_Kind
 	truth   *truth
 
 	commands, digest uint64
@@ -54,7 +55,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	if p.truths[id] == nil {
 		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
 	}
-	w := &watched{process: p, id: id, truth: p.truths[id], space: space}
+	w := &watched{process: p, id: id, kind: kind, truth: p.truths[id], space: space}
 	p.replicas[id] = w
 	if state != nil {
 		w.commands, w.digest = binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])
@@ -182,7 +183,7 @@ func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duratio
 			e.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", e.id, marked, term, to)
 		}
 		if feed := reply.GetFeed(); feed.GetLease() {
-			e.truth.granted = append(e.truth.granted, lease{to, req.GetFetch().Term, feed.Through, sent + wire.LeaseTime})
+			e.truth.granted = append(e.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.LeaseTime})
 		}
 		done(reply)
 	})

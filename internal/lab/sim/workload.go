@@ -139,6 +139,9 @@ func (l *workload) start(within time.Duration) {
 	maybe(30, func() { l.spread(l.byCustomer) })
 	maybe(10, func() { l.dropIndex(oneOf(l.schedule, l.byCustomer, l.byHandle)) })
 	l.maybeReuseNames()
+	for range oneOf(l.schedule, 0, 0, 1, 2) {
+		l.inject(between(l.schedule, 0, within), l.deposeUnderLease)
+	}
 }
 
 func (l *workload) spread(x *shopIndex) {

@@ -1,0 +1,49 @@
+package sim
+
+import "time"
+
+// maxDrift is how much faster than another a monotonic clock may run, in percent. Both kinds of lease allow for
+// exactly this. No clock runs slow, since a page's lag, which is measured in true time, allows for nothing.
+const maxDrift = 25
+
+func (w *world) drawDrift() time.Duration {
+	if !w.drifting {
+		return 0
+	}
+	return oneOf[time.Duration](w.schedule, 0, maxDrift, maxDrift)
+}
+
+// Now and Wall make a process a sched.Clock.
+func (p *process) Now() time.Duration { return (p.now - p.startedAt) * (100 + p.drift) / 100 }
+func (p *process) Wall() time.Time    { return time.Unix(1e9, 0).Add(p.now + p.machine.wallError) }
+
+// whenNowIs returns the first instant of the schedule at which Now has reached a reading.
+func (p *process) whenNowIs(reading time.Duration) time.Duration {
+	pace := 100 + p.drift
+	return p.startedAt + (reading*100+pace-1)/pace
+}
+
+// upsetClock is one fault or the other for a whole schedule. A lease outlives either,
+// but not a wall clock that is set back while the monotonic one stands still.
+func (w *world) upsetClock() {
+	if w.suspending {
+		w.victim().suspend(w.upTo(longest))
+	} else {
+		w.victim().jumpClock()
+	}
+}
+
+// suspend freezes a machine together with its monotonic clock, as a hypervisor may.
+func (m *machine) suspend(d time.Duration) {
+	if p := m.process; p != nil && m.now >= p.thawAt {
+		m.note("for %v: %s is suspended", d, m)
+		p.startedAt += d
+		p.freeze(d)
+	}
+}
+
+func (m *machine) jumpClock() {
+	by := oneOf[time.Duration](m.schedule, -1, 1) * m.upTo(oneOf(m.schedule, 10*time.Second, 24*time.Hour))
+	m.note("the wall clock of %s jumps by %v", m, by)
+	m.wallError += by
+}

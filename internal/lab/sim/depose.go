@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// A leader's lease lasts a tenth of a second, and can do harm only if a successor is elected within that time,
+// behind its back, while it is still being asked. Faults at random seldom bring all that together.
+
+// deposeUnderLease replaces the leader of an index shard as fast as the followers allow, without its hearing of it.
+// Readers keep asking it for one value, which a writer keeps changing.
+func (l *workload) deposeUnderLease() {
+	x := oneOf(l.schedule, l.byEmail, l.open)
+	table := l.view.TableNamed(x.Table)
+	index := topology.IndexNamed(table, x.Name)
+	if !slices.Contains(l.indexes, x) || len(index.GetRanges()) == 0 {
+		return
+	}
+	value := must(schema.NewIndex(table, index.Definition).Value(x.value(0).Encode()))
+	id := schema.BucketShard(index.Ranges, value, 0)
+	if t := l.truths[id]; t == nil || t.term == 0 || !t.leader().alive() {
+		return
+	}
+	leader := l.truths[id].leader()
+	spared, followers := l.splitFollowers(leader, l.view.Shard(id))
+
+	before, after := between(l.schedule, 2*lease.PromiseTime, 4*lease.PromiseTime), between(l.schedule, 2*lease.PromiseTime, 6*lease.PromiseTime)
+	end := l.now + before + after
+	l.faultsUntil = max(l.faultsUntil, end)
+	l.pester(x, leader.node, end)
+	l.running++
+	l.churn(l.newClient("churner"), x, leader.node, end)
+
+	if l.chance(70) {
+		// These have promised nothing by the time that the others lose the leader.
+		l.estrange(leader, spared, before+after)
+	}
+	l.inject(before, func() {
+		l.note("the leader of shard %d is to be deposed under its lease", id)
+		delay := l.distract(leader, followers, after)
+		l.inject(delay, func() { l.estrange(leader, l.othersThan(leader.machine), after) })
+	})
+}
+
+// splitFollowers returns the followers that a leader can do without, and the rest.
+func (w *world) splitFollowers(leader *process, s *api.Shard) (spared, needed []*machine) {
+	for _, member := range s.GetMembers() {
+		if m := w.homes[member.Node]; m != nil && m != leader.machine {
+			needed = append(needed, m)
+		}
+	}
+	w.rand.Shuffle(len(needed), func(i, j int) { needed[i], needed[j] = needed[j], needed[i] })
+	return needed[:len(needed)/2], needed[len(needed)/2:]
+}
+
+// estrange cuts a leader off from some machines. They learn of it at once, and it does not.
+func (w *world) estrange(leader *process, others []*machine, d time.Duration) {
+	for _, m := range others {
+		w.raise(leader.machine.String()+" and "+m.String()+" are cut apart", d, &m.links[leader.machine.number].cut, &leader.machine.links[m.number].cut)
+		if p := m.process; p != nil {
+			// What is already on its way would make the leader seem alive again.
+			drained := max(leader.machine.links[m.number].busyUntil-w.now, 0)
+			p.later(drained, func() { p.host.Disconnected(leader.node) })
+		}
+	}
+}
+
+// distract tries one of the lease's rules, and returns how much later the leader is to be cut off.
+func (w *world) distract(leader *process, followers []*machine, within time.Duration) (delay time.Duration) {
+	m := leader.machine
+	switch w.rand.IntN(7) {
+	case 0:
+		for _, f := range followers {
+			f.keepDown(w.upTo(10*time.Millisecond), w.chance(20))
+		}
+	case 1:
+		if w.suspending {
+			m.suspend(within * 3 / 4)
+		} else {
+			m.jumpClock()
+		}
+	case 2:
+		m.freeze(within * 3 / 4)
+	case 3:
+		w.cut("nothing reaches "+m.String(), within, func(_, to *machine) bool { return to == m })
+		m.stopGently(within)
+		return lease.PromiseTime
+	case 4:
+		w.note("the answers to the next rounds of %s come late", m)
+		arrival := w.now + between(w.schedule, lease.PromiseTime, 3*lease.PromiseTime)
+		w.stalledUntil = max(w.stalledUntil, arrival)
+		for _, f := range followers {
+			f.links[m.number].busyUntil = max(f.links[m.number].busyUntil, arrival)
+		}
+		return shard.TickInterval
+	}
+	return 0
+}
+
+// pester asks one node for an index's first value, without waiting for answers.
+func (l *workload) pester(x *shopIndex, node api.NodeID, until time.Duration) {
+	if l.now < until && !l.stopped {
+		l.askNode(x, node)
+		l.after(between(l.schedule, 0, 30*time.Millisecond), func() { l.pester(x, node, until) })
+	}
+}
+
+func (l *workload) askNode(x *shopIndex, node api.NodeID) {
+	c := l.newClient("pesterer")
+	c.first = node
+	c.query(&api.QueryRequest{Table: x.Table, Index: x.Name, Match: x.value(0).Encode(), Limit: 50}, func(*api.QueryReply) {})
+}
+
+// churn gives that value to a record, changes the record, and takes the value away again.
+// Another client asks the node the moment that each write is acknowledged.
+func (l *workload) churn(c *client, x *shopIndex, node api.NodeID, until time.Duration) {
+	if l.now >= until || l.stopped {
+		l.running--
+		return
+	}
+	record := fields{"email": l.anyValue(l.byEmail), "handle": l.anyValue(l.byHandle)}
+	if x.Table == orders {
+		record = l.anyOrder()
+	}
+	if field := x.Partition[0]; l.chance(60) {
+		record[field] = x.value(0)[field]
+	}
+	c.write(l.newWrite(api.WriteRequest_PUT, x.Table, fields{"id": l.rand.Int64N(2)}, record), func(*api.WriteReply) {
+		l.askNode(x, node)
+		l.after(l.upTo(100*time.Millisecond), func() { l.churn(c, x, node, until) })
+	})
+}
+
+// Barrier holds every barrier of a leader to the latest term, whether or not the answer would have differed.
+func (t watchedTerm) Barrier(req *shard.Request, done func()) {
+	latest, atOnce := t.truth.term, true
+	t.Term.Barrier(req, func() {
+		switch p := t.process; {
+		case req.Leadership != nil: // The caller has yet to check.
+		case latest > t.Number():
+			p.fail("a deposed leader passed a barrier: %s at shard %d in term %d, after term %d began", p.machine, t.id, t.Number(), latest)
+		case atOnce && t.kind != api.Shard_INDEX:
+			p.fail("a barrier leaned on clocks outside an index, at shard %d: %T", t.id, req.Op)
+		case atOnce:
+			p.stats.Leased++
+		}
+		done()
+	})
+	atOnce = false
+}

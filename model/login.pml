@@ -3,6 +3,7 @@
  * One value, and two records on two base shards, which take it, change while they have it, and let it go.
  * Either side may change leaders. The lookup must return what was true at some instant of its call.
  *
+ * A lookup trusts one entry at most, so only record 0's source grants leases.
  * It builds on two other models. From lease.pml: a source commits unmarked only while no lease of it is held or
  * on its way. From leader.pml: only the latest index leader passes a barrier. Each -DNO_* removes one rule, and must fail.
  */
@@ -54,7 +55,7 @@ end:
   :: d_step { live[r] && !decided[r] && !owns(r) && x[1 - r].entry == NONE && !x[1 - r].claim ->
        x[r].claim = live[r]; decided[r] = true }
   /* A mark is not, and may come before the entry that it is for. */
-  :: d_step { live[r] && !decided[r] && owns(r) -> decided[r] = true;
+  :: d_step { r == 0 && live[r] && !decided[r] && owns(r) -> decided[r] = true;
 #if defined(NO_MARK_ON_UPDATE)
        x[r].mark = (keeps -> x[r].mark : live[r])
 #elif defined(NO_MARK_BEFORE_ENTRY)
@@ -81,7 +82,7 @@ end:
        fi;
        live[r] = 0; decided[r] = false; unmarked[r] = false; keeps = false; same = false; large = false
      }
-  :: d_step { !unmarked[r] -> granted[r] = last }
+  :: d_step { r == 0 && !unmarked[r] -> granted[r] = last }
   od
 }
 
@@ -115,7 +116,7 @@ end:
        if :: next > granted[r] -> x[r].leased = true; granted[r] = NONE :: else fi;
        next = 0
      }
-  :: d_step { x[r].leased = false }
+  :: d_step { x[r].leased -> x[r].leased = false }
   od
 }
 
@@ -127,7 +128,7 @@ active proctype failover() {
       deposed[i].entry = x[i].entry; deposed[i].claim = x[i].claim; deposed[i].mark = x[i].mark; deposed[i].leased = x[i].leased;
 #endif
 #ifndef NO_OLD_MARK_CHECK
-      unmarked[i] = decided[i];
+      unmarked[i] = decided[i] && owns(i);
 #endif
       x[i].mark = 0; x[i].leased = false; granted[i] = NONE
     };
@@ -146,7 +147,9 @@ active proctype failover() {
 #define holds(s) (s.entry != NONE || s.claim)
 #endif
 
+/* The call begins as late as it can, which leaves the fewest right answers. */
 inline look(a, b) {
+  asking = true; began = last; sawFree = !c[last].has;
   hint[0] = holds(a); hint[1] = holds(b);
   found = (trusted(a) && !hint[1] -> a.entry : (trusted(b) && !hint[0] -> b.entry : NONE))
 }
@@ -156,7 +159,6 @@ inline readAtBase(r) { found = (found == NONE && hint[r] && owns(r) -> last : fo
 active proctype login() {
   byte began, found;
   bool hint[2];
-  d_step { asking = true; began = last; sawFree = !c[last].has }
   if
   :: d_step { look(x[0], x[1]) }
 #ifdef NO_BARRIER

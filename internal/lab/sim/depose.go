@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -128,6 +129,8 @@ func (l *workload) churn(c *client, x *shopIndex, node api.NodeID, until time.Du
 	record := fields{"email": l.anyValue(l.byEmail), "handle": l.anyValue(l.byHandle)}
 	if x.Table == orders {
 		record = l.anyOrder()
+	} else if l.chance(5) {
+		record["portrait"] = strings.Repeat("x", schema.MaxCarriedBytes) // Its entry no longer carries it.
 	}
 	if field := x.Partition[0]; l.chance(60) {
 		record[field] = x.value(0)[field]

@@ -106,7 +106,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		}
 		return
 	}
-	if !preVote && !isHandOver(w) {
+	if !preVote && !isHandOver(w) && !r.isDecided(w.Term) {
 		if wait := r.stopPromising(); wait > 0 {
 			r.deferVote(w, wait)
 			return
@@ -126,6 +126,11 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 
 // isHandOver reports whether a vote is asked for at the bidding of the last leader, which has renounced its lease.
 func isHandOver(vote *wire.RaftMessage) bool { return string(vote.Context) == handOverContext }
+
+// isDecided reports whether a term's election is over. A late request for a vote in it must not stop the promising.
+func (r *replica) isDecided(term api.Term) bool {
+	return term < r.raftTerm() || term == r.raftTerm() && r.raft.BasicStatus().Lead != 0
+}
 
 // deferVote keeps the latest request for a vote until this replica's promise has ended.
 func (r *replica) deferVote(w *wire.RaftMessage, wait time.Duration) {
@@ -181,6 +186,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	switch {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
+		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
 		term := r.raftTerm()
 		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
 		r.releaseParked()

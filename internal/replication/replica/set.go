@@ -175,7 +175,11 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	log.SetMeta(wire.Encode(meta))
 	s.add(log, meta)
 	if r := s.byShard[sh.Id]; r.normal() {
-		r.withPromise(func(p *lease.Promise) { *p = lease.Promise{} }) // It has no past, so a new table need not wait.
+		// A new table need not wait. Only the node's last run can have made this replica before, promised, and died before a sync.
+		r.withPromise(func(p *lease.Promise) {
+			*p = lease.Promise{}
+			p.Presume(0)
+		})
 	}
 }
 

@@ -115,7 +115,7 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 		latency = c.clientLatency
 	}
 	switch p := c.processOf(t.Hop()); {
-	case p == nil:
+	case p == nil, c.cutFrom(t.Hop()) && c.refused:
 		c.after(c.latency(), func() { k.lose(t, false) })
 	case c.cutFrom(t.Hop()):
 	default:
@@ -220,8 +220,19 @@ func (k *call) deny() {
 	k.record = nil
 }
 
+// cutFromSome leaves the client about half of the nodes.
+func (c *client) cutFromSome() {
+	nodes := c.view.Nodes()
+	for _, i := range c.rand.Perm(len(nodes))[:(len(nodes)+c.rand.IntN(2))/2] {
+		c.unreachable = append(c.unreachable, nodes[i].Id)
+	}
+	c.refused = c.chance(60)
+}
+
 // cutFrom reports whether nothing gets through between the client and a node.
-func (c *client) cutFrom(node api.NodeID) bool { return node == c.unreachable && !c.healed }
+func (c *client) cutFrom(node api.NodeID) bool {
+	return !c.healed && slices.Contains(c.unreachable, node)
+}
 
 // clientsCluster is the router.Cluster of a client. A frozen node passes for Up, so that calls find it slow.
 type clientsCluster struct{ *client }

@@ -25,8 +25,9 @@ type client struct {
 	audit bool
 	// With a timeout of its own, a client is neither hasty nor slowed on its way.
 	timeout time.Duration
-	// unreachable, unless 0, is a node that it can reach only by way of others, until the faults end.
-	unreachable api.NodeID
+	// It can reach these nodes only by way of others, until the faults end. Its connections to them are refused, or else go silent.
+	unreachable []api.NodeID
+	refused     bool
 	// first, unless 0, is the replica that its next call asks first.
 	first api.NodeID
 	// lastTry is the try that was last answered, or else the failure of the last call.

@@ -149,7 +149,7 @@ type settings struct {
 	maxBucketRows int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
-	// So many clients in a hundred cannot reach some node, and have their calls forwarded.
+	// So many clients in a hundred cannot reach some nodes, and have their calls forwarded.
 	forwarded int
 	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
 	succession bool

@@ -107,7 +107,7 @@ func (l *workload) startClients() {
 		l.running++
 		c := l.newClient(fmt.Sprint("c", i))
 		if l.chance(l.forwarded) {
-			c.unreachable = oneOf(l.schedule, l.view.Nodes()...).Id
+			c.cutFromSome()
 		}
 		l.loop(c)
 	}

@@ -6,6 +6,7 @@ package shardrpc
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -37,8 +38,8 @@ type Caller struct {
 	router *router.Router
 	open   map[uint64]*call
 	lastID uint64
-	// forClients holds the calls that are made for a client's request, and some that have ended, oldest first.
-	forClients []*call
+	// forClients holds the ids of the calls that are made for a client's request, and of some that have ended, oldest first.
+	forClients []uint64
 }
 
 // call is the router.Request of one call.
@@ -54,6 +55,8 @@ type call struct {
 	forwardedUntil time.Duration
 	parent         Parent // nil unless it is in forClients
 }
+
+var idleCalls = sync.Pool{New: func() any { return &call{} }}
 
 // New makes a caller. It uses batching proxies in a cluster of over proxyAbove nodes.
 func New(l *sched.Lane, node Node, proxyAbove int) *Caller {
@@ -79,11 +82,12 @@ func (r *Caller) newCall(parent Parent, from, to api.ShardID, req *wire.Request,
 	req.TimeoutMs = uint32(max(timeout.Milliseconds(), 1))
 	req.CatalogVersion = max(req.CatalogVersion, r.node.View().Version)
 	r.lastID++
-	c := &call{caller: r, done: done, parent: parent}
+	c := idleCalls.Get().(*call)
+	c.caller, c.done, c.parent = r, done, parent
 	c.envelope = &wire.Envelope{ToShard: to, FromShard: from, Call: r.lastID, Body: &wire.Envelope_Request{Request: req}}
 	r.open[r.lastID] = c
 	if parent != nil {
-		r.forClients = append(r.forClients, c)
+		r.forClients = append(r.forClients, r.lastID)
 	}
 	return c
 }
@@ -146,13 +150,13 @@ func (c *call) Done(err *api.Error) {
 		c.reply = &wire.Reply{Error: err}
 	}
 	c.finish(c.reply)
+	*c = call{}
+	idleCalls.Put(c)
 }
 
 func (c *call) finish(reply *wire.Reply) {
 	delete(c.caller.open, c.envelope.Call)
-	done := c.done
-	c.done, c.reply, c.parent = nil, nil, nil // The lists keep a call until the next tick, but need not keep a page.
-	done(reply)
+	c.done(reply)
 }
 
 // cluster is the router.Cluster of a lane.

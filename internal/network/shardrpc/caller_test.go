@@ -145,3 +145,18 @@ func TestACallEndsOnceAndLeavesNothing(t *testing.T) {
 		t.Errorf("replies %v, with %d calls left", c.replies, len(c.open))
 	}
 }
+
+func BenchmarkCall(b *testing.B) {
+	c := newCaller(&testing.T{})
+	req, done := &wire.Request{}, func(*wire.Reply) {}
+	answer := &wire.Envelope{Body: &wire.Envelope_Reply{Reply: &wire.Reply{}}}
+	b.ReportAllocs()
+	for n := 0; b.Loop(); n++ {
+		c.Call(0, shard, req, time.Second, done)
+		answer.Call, c.asked = c.id, c.asked[:0]
+		c.Receive(1, answer)
+		if n%1000 == 0 {
+			c.Tick()
+		}
+	}
+}

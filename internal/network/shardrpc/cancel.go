@@ -15,9 +15,9 @@ type Parent interface{ Abandoned() bool }
 
 // tickForClients cancels the calls that nobody waits for, and expires the forwarded tries, which the router never sees.
 func (r *Caller) tickForClients() {
-	for _, c := range r.forClients { // Calls that this loop opens are not part of it.
-		switch {
-		case c.parent == nil:
+	for _, id := range r.forClients { // Calls that this loop opens are not part of it.
+		switch c := r.open[id]; {
+		case c == nil:
 		case c.parent.Abandoned():
 			r.sendCancel(c.envelope)
 			c.giveUp(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
@@ -25,7 +25,7 @@ func (r *Caller) tickForClients() {
 			c.giveUp(api.Errorf(api.Error_UNAVAILABLE, "shard %d did not answer the node that forwarded the request", c.envelope.ToShard))
 		}
 	}
-	r.forClients = slices.DeleteFunc(r.forClients, func(c *call) bool { return c.parent == nil })
+	r.forClients = slices.DeleteFunc(r.forClients, func(id uint64) bool { return r.open[id] == nil })
 }
 
 // sendCancel tells all of the shard's replicas, since any may hold a copy of the request.

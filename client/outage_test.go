@@ -17,7 +17,7 @@ func BenchmarkOutage(b *testing.B) {
 	c := f.dial(Config{})
 	for b.Loop() {
 		f.with(func() {
-			f.answer = func(uint32, *api.NativeRequest) *api.NativeReply {
+			f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply {
 				tries++
 				return notLeader(0)
 			}

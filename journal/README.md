@@ -43,6 +43,7 @@ machines, and each file says how far to trust its own.
 - [failover](failover.md): a busy node beats briskly, and one that returns is caught up gently.
 - [client-failover](client-failover.md): the client judges nodes, not requests.
 - [detours](detours.md): a caller that cannot reach a leader goes round, and the leader stays.
+- [routing](routing.md): one router without I/O, which the simulation drives too, and a gateway in the process.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 - [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
 - [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.

@@ -73,6 +73,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A cancel ended a query only at its first shard. Forwarded requests, other buckets and coalesced pages ran to their deadlines. | The tests of cancels had one shard. | A call has a parent, and a cancel goes between nodes. | `TestACallEndsWithTheRequestThatItIsFor`, `TestACancelEndsOnlyItsOwnCall` |
 | A change of schema by HTTP took a request id of any length. | Only the OpenAPI fuzzer tried one. | It has the limit of a write's. | `TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite` |
 | The retry of a committed write got `invalid`, which says that nothing was written, if its HTTP body stalled for 30 s or broke off. | Faults came between requests, never inside one, and the test of a stalled caller looked only for the hang-up. | A write that is cut short gets `outcome_unknown`, and a read `unavailable`. | `TestAWriteThatIsCutShortDoesNotDenyAnEarlierTry` |
+| The client ended a write at its first try's logged refusal, while a retry under the caller's own id was still out. Held up until that result had expired, the retry could take effect. Found by reading. | The simulation did not run the client, and the client's test tried only a success. | Any result of a first try waits for a retry's, which leaves a tombstone. | `TestAFirstTrysResultDoesNotEndAWriteWhoseRetryIsStillOut` |
 
 ## Found by the simulation
 

@@ -40,4 +40,4 @@ batches was not tried, because it would add to every lookup's wait.
 **Sessions.** A session that has written to 270 shards would send 270 positions with every query. It names only the last
 five seconds' writes. For older ones the reply's lag is the proof, and if the lag is too high or unknown it asks again with all.
 
-A client that can reach a shard's followers but not its leader takes a [detour](detours.md).
+A client that can reach a shard's followers but not its leader takes a [detour](detours.md). The search has since moved into the [router](routing.md).

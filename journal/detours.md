@@ -27,3 +27,5 @@ but the tests of cut links in `test/` fail on it. [scale](scale.md) has the run 
 
 **A wrong first version** took a detour whenever any follower named a node that was long out of reach. One that was slow to notice a failover could then talk the client
 out of a new leader that worked. An existing test caught it.
+
+The client's and the shards' detours have since become one mechanism, called forwarding: see [routing](routing.md).

@@ -18,8 +18,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -109,37 +111,44 @@ func asError(err error) *api.Error {
 	return api.Errorf(api.Error_UNAVAILABLE, "%v", err)
 }
 
-// registry holds what is kept for each of the catalog's objects of one kind.
+// registry holds what is kept for each of the catalog's objects of one kind. Every call
+// reads it and it seldom changes, so readers take no lock, and a change makes a copy.
 type registry[ID comparable, T any] struct {
-	mu    sync.RWMutex
-	items map[ID]T
+	mu    sync.Mutex
+	items atomic.Pointer[map[ID]T]
+}
+
+func (r *registry[ID, T]) all() map[ID]T {
+	if items := r.items.Load(); items != nil {
+		return *items
+	}
+	return nil
 }
 
 func (r *registry[ID, T]) get(id ID, create func() T) T {
-	r.mu.RLock()
-	item, ok := r.items[id]
-	r.mu.RUnlock()
+	item, ok := r.all()[id]
 	if ok {
 		return item
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if item, ok = r.items[id]; !ok {
-		if r.items == nil {
-			r.items = map[ID]T{}
+	r.change(func(items map[ID]T) {
+		item, ok = items[id]
+		if !ok {
+			item = create()
+			items[id] = item
 		}
-		item = create()
-		r.items[id] = item
-	}
+	})
 	return item
 }
 
 func (r *registry[ID, T]) retain(keep func(id ID) bool) {
+	r.change(func(items map[ID]T) { maps.DeleteFunc(items, func(id ID, _ T) bool { return !keep(id) }) })
+}
+
+func (r *registry[ID, T]) change(edit func(map[ID]T)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for id := range r.items {
-		if !keep(id) {
-			delete(r.items, id)
-		}
-	}
+	items := map[ID]T{}
+	maps.Copy(items, r.all())
+	edit(items)
+	r.items.Store(&items)
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
+// readPatience is how long a start waits for a disk that fails its reads, before it takes them for damage.
+const readPatience = 10 * time.Second
+
 // Repairable reports whether an error that stopped a node is damage that its next start will repair.
 func Repairable(err error) bool {
 	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt)

@@ -28,6 +28,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/storage/reread"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -38,9 +39,10 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	files := reread.New(n.space.FS(), readPatience)
 	retain := cmp.Or(n.LogRetainBytes, memory.Log(n.MemoryBytes))
 	logs, err := raftlog.Open(raftlog.Config{
-		FS: n.space.FS(), Dir: n.dataDir.LogDir(), Owner: uint32(n.dataDir.Store),
+		FS: files, Dir: n.dataDir.LogDir(), Owner: uint32(n.dataDir.Store),
 		RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.dataDir.Blank(),
 	})
 	if err != nil {
@@ -48,7 +50,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
-		FS: n.space.FS(), Disk: n.space, Dir: n.dataDir.DataDir(), DamagedDir: n.dataDir.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
+		FS: files, Disk: n.space, Dir: n.dataDir.DataDir(), DamagedDir: n.dataDir.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
 		MemoryBytes: memory.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
@@ -56,6 +58,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
 
+	files.StopWaiting()
 	if err := n.dataDir.LabelParts(); err != nil {
 		return err
 	}

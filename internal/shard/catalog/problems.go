@@ -52,7 +52,7 @@ func shardProblems(view *topology.View, status *api.StatusReply, emptied []api.N
 	var leaderless, weak, awaited, missed []string
 	for _, s := range status.Shards {
 		switch id := fmt.Sprint(s.Shard.Id); {
-		case s.Leader == 0:
+		case s.Leader == 0 || len(s.WaitingFor) > 0 && int(s.HealthyReplicas) <= len(s.Shard.Members)/2: // Such a leader cannot serve.
 			leaderless = append(leaderless, id)
 			awaited = addNames(awaited, view, s.WaitingFor)
 			missed = addNames(missed, view, missingMajority(s.Shard, up))

@@ -58,8 +58,9 @@ func TestVerify(t *testing.T) {
 	p.wantDrift("by_shop", false)
 	p.ok("query items by_shop shop=3 --limit 1", `3 +3 +99`)
 
-	// A repair never gives a unique value a second entry.
-	p.fails("index verify items by_code --repair", `same unique value.*3 drifted, 2 repaired`)
+	// A repair never gives a unique value a second entry. Its entries carry their records, so 3 and 4 have drifted here too.
+	p.wantDrift("by_code", false, "extra 2", "missing -1", "missing -2", "wrong_fields 3", "wrong_fields 4")
+	p.fails("index verify items by_code --repair", `same unique value.*5 drifted, 4 repaired`)
 	p.wantDrift("by_code", false, "missing -2")
 	p.must(p.items.Delete(t.Context(), client.Fields{"id": -3}))
 	p.wantDrift("by_code", true, "missing -2")

@@ -100,21 +100,29 @@ func (t *tour) shop(ctx context.Context, id int64, seen *takings) error {
 	}
 	loggedIn := time.Now()
 	// The shoppers never pause, so on a small machine they may be told to.
-	for {
+	refusals, err := untilTaken(func() error {
 		_, err := t.client.Table(quillmart.Orders).Put(ctx, placed.Doc())
-		if err == nil {
-			break
-		}
-		refusal, ok := errors.AsType[*api.Error](err)
-		if !ok || refusal.Code != api.Error_OVERLOADED || time.Since(loggedIn) > timeout {
-			return err
-		}
-		seen.slowed.Add(1)
-		time.Sleep(time.Duration(refusal.RetryAfterMs) * time.Millisecond)
+		return err
+	})
+	seen.slowed.Add(refusals)
+	if err != nil {
+		return err
 	}
 	waited := max(loggedIn.Sub(began), time.Since(loggedIn))
 	seen.mu.Lock()
 	defer seen.mu.Unlock()
 	seen.orders, seen.slowest = append(seen.orders, id), max(seen.slowest, waited)
 	return nil
+}
+
+// untilTaken repeats a write for as long as the cluster says to slow down, and returns how often it did.
+func untilTaken(write func() error) (refusals int64, _ error) {
+	for began := time.Now(); ; refusals++ {
+		err := write()
+		refusal, _ := errors.AsType[*api.Error](err)
+		if refusal.GetCode() != api.Error_OVERLOADED || time.Since(began) > timeout {
+			return refusals, err
+		}
+		time.Sleep(time.Duration(refusal.RetryAfterMs) * time.Millisecond)
+	}
 }

@@ -49,7 +49,10 @@ func (t *tour) login(ctx context.Context) error {
 
 func (t *tour) duplicate(ctx context.Context) error {
 	late := account{ID: t.data.Accounts + 1, Email: quillmart.Email(shownAccount)}
-	_, err := t.client.Table(quillmart.Accounts).Put(ctx, late)
+	_, err := untilTaken(func() error {
+		_, err := t.client.Table(quillmart.Accounts).Put(ctx, late)
+		return err
+	})
 	if !errors.Is(err, client.ErrDuplicate) {
 		return errors.Join(errors.New("a second account with the same email was not refused as a duplicate"), err)
 	}
@@ -62,7 +65,11 @@ func (t *tour) merchantPage(ctx context.Context) error {
 	// The session carries each write's token to the next query.
 	orders := t.client.Session().Table(quillmart.Orders)
 	fresh := t.data.NewOrder(time.Now().UnixMicro(), merchant)
-	if _, err := orders.Put(ctx, fresh.Doc()); err != nil {
+	_, err := untilTaken(func() error {
+		_, err := orders.Put(ctx, fresh.Doc())
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	began := time.Now()
@@ -83,7 +90,11 @@ func (t *tour) merchantPage(ctx context.Context) error {
 	t.good("%d orders of merchant %d in %s, from one index shard instead of %d table shards", len(rows), merchant, took(elapsed), layout.OrderShards)
 
 	// No token this time: a row that has stopped matching is never shown.
-	if _, err := t.client.Table(quillmart.Orders).Update(ctx, client.Fields{"id": fresh.ID}, client.Fields{"status": quillmart.Closed}); err != nil {
+	_, err = untilTaken(func() error {
+		_, err := t.client.Table(quillmart.Orders).Update(ctx, client.Fields{"id": fresh.ID}, client.Fields{"status": quillmart.Closed})
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if rows, err = newestOrders(ctx, t.client.Table(quillmart.Orders)); err != nil {

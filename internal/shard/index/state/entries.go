@@ -98,7 +98,7 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 		m.owners.Forget(change.Key[:change.RecordAt])
 	}
 	m.key = entryKey(m.key[:0], change.Key)
-	m.value = binary.AppendUvarint(m.value[:0], uint64(cmp.Or(api.LSN(change.RecordVersion), change.Version)))
+	m.value = binary.AppendUvarint(m.value[:0], uint64(cmp.Or(change.RecordVersion, change.Version)))
 	if change.Op == wire.Mutation_PUT {
 		m.value = append(binary.AppendUvarint(m.value, uint64(change.RecordAt)), change.Fields...)
 		m.space.Set(m.key, m.value)

@@ -2,7 +2,7 @@
 
 **In short.** Every call is charged to an account, and an account may hold three times what is still free: of connections, of memory, and of a shard's places.
 What takes time and holds nothing goes through a leaky bucket for each account. Under eight attacks no lookup of a bystander failed, and no node of 512 MiB took more than 310.
-Our goal was that the bystander's p99 at most doubles. **It does not yet always hold**: under large pages it rose 1.5 to 2.3 times (8 to 10 before), and beside the widest table that is accepted 2.1 to 3.3 times (7 to 12 before).
+Our goal was that the bystander's p99 at most doubles. **It does not yet always hold**: under large pages it rose 1.5 to 2.3 times (8 to 10 before), and beside the widest table that is accepted 2.1 to 3.3 times (7 to 12 before). Under forged tokens it rose 1.8 to 3.1 times.
 
 ## The problem
 
@@ -92,6 +92,9 @@ On a quiet machine the calm p99 is about 0.8 ms, so the ratios there may be wors
 | Queries of 2 MB, abandoned | 2.0, 2.0; 1.8, 2.0; 1.5, 1.9 | 1.5, 1.9; 1.4, 1.8; 1.4, 1.6 |
 | 100 readers of full pages | 1.1, 10.9; 1.2, 12.8; 1.7, 13.4 | 1.4, 2.4; **1.2, 2.7**; 1.8, 2.7 |
 | A table of 300 shards with an index of 112 | 1.7, 11.4; 1.6, 15.7; 1.2, 13.6 | **1.9, 3.9; 1.5, 4.0; 1.3, 4.3** |
+| Forged tokens, at a load of 100 to 150 | not measured | **1.0, 3.1; 0.8, 1.7; 0.9, 2.7**; 0.7, 1.3 |
+
+One run of each of the other five attacks gave ratios of 0.7 to 1.4. We have not yet looked for the wait under forged tokens.
 
 **Large pages.** We had believed that the throttle held them to 50 MB a second. But it waits after the work, and for 2 s at most, so 100 readers get 50 pages a second whatever those cost.
 Three steps, with the attacked p99 of one short run after each, against a calm of 0.7 to 0.9:

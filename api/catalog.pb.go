@@ -1515,7 +1515,9 @@ type Member struct {
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Leaving     bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// An operator has declared it lost. It is leaving too, and its shard goes on without it.
-	GivenUp       bool `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp bool `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// It was leaving, and is to stay after all. Its shard may have removed it already, and then it is not added again.
+	Recalled      bool `protobuf:"varint,6,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1581,6 +1583,13 @@ func (x *Member) GetLeaving() bool {
 func (x *Member) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *Member) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
 	}
 	return false
 }
@@ -1730,14 +1739,15 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +
-	"\x05INDEX\x10\x02\"\xa8\x01\n" +
+	"\x05INDEX\x10\x02\"\xc4\x01\n" +
 	"\x06Member\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x1e\n" +
 	"\x04node\x18\x02 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x19\n" +
-	"\bgiven_up\x18\x05 \x01(\bR\agivenUpB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\bgiven_up\x18\x05 \x01(\bR\agivenUp\x12\x1a\n" +
+	"\brecalled\x18\x06 \x01(\bR\brecalledB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_catalog_proto_rawDescOnce sync.Once

@@ -479,6 +479,7 @@ func (m *Member) CloneVT() *Member {
 	r.Incarnation = m.Incarnation
 	r.Leaving = m.Leaving
 	r.GivenUp = m.GivenUp
+	r.Recalled = m.Recalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1229,6 +1230,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.GivenUp != that.GivenUp {
+		return false
+	}
+	if this.Recalled != that.Recalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2424,6 +2428,16 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recalled {
+		i--
+		if m.Recalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.GivenUp {
 		i--
 		if m.GivenUp {
@@ -2964,6 +2978,9 @@ func (m *Member) SizeVT() (n int) {
 		n += 2
 	}
 	if m.GivenUp {
+		n += 2
+	}
+	if m.Recalled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6226,6 +6243,26 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.GivenUp = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,9 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A change of schema by HTTP took a request id of any length. | Only the OpenAPI fuzzer tried one. | It has the limit of a write's. | `TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite` |
 | The retry of a committed write got `invalid`, which says that nothing was written, if its HTTP body stalled for 30 s or broke off. | Faults came between requests, never inside one, and the test of a stalled caller looked only for the hang-up. | A write that is cut short gets `outcome_unknown`, and a read `unavailable`. | `TestAWriteThatIsCutShortDoesNotDenyAnEarlierTry` |
 | The client ended a write at its first try's logged refusal, while a retry under the caller's own id was still out. Held up until that result had expired, the retry could take effect. Found by reading. | The simulation did not run the client, and the client's test tried only a success. | Any result of a first try waits for a retry's, which leaves a tombstone. | `TestAFirstTrysResultDoesNotEndAWriteWhoseRetryIsStillOut` |
+| A replica whose relief was lost stayed `leaving` for good if no other node could take one, as with five replicas on six nodes of which one is drained. It still voted, but was never given the lead, and its shard was never balanced again. | We had accepted it, and the simulation excused it unless a node was to spare. A drained node counts as one, so rare schedules showed it. | The catalog recalls such a replica. A recall that comes after the removal ends in a new replica. | `TestAMoveWithNowhereToGoIsCalledOff`, `TestARecallThatComesTooLateEndsInANewReplica`, the script `recalled`; every schedule now demands it without a spare node too |
+| While the catalog was down, a node asked only those that its view listed or that had connected to it, and ignored being asked by one with a newer view. In the simulation, views stayed apart for good. | It needs the catalog's leader lost within a heartbeat of a join. The real transport reports a stranger that connects, which hides it there unless more than eight do. | A node that is asked by one with a newer view asks back. | `TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf` |
+| A starting node deleted the marker of a stopped one if it could not see that one's directory, or misread its path because the marker had another layout. The other then restarted as if after a reboot. That probably stalled one run of `chaos`, beside a build with a longer marker. | The tests had one layout, and one view of the file system. | A marker is swept only if its path matches its name, and only once 256 have piled up. | `TestAMarkerOfAnotherLayoutIsNotSwept`, `TestAMarkerOutlastsTheAbsenceOfItsVolume` |
 
 ## Found by the simulation
 

@@ -137,12 +137,18 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 	case len(w.processes()) > s.WantedReplicas() && // Otherwise a replica may have nowhere to go.
 		slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Leaving }):
 		return "does not finish its move"
+	case len(w.processes()) == s.WantedReplicas() && slices.ContainsFunc(s.Members, w.leavesActiveNode):
+		return "does not call off its move"
 	case w.truths[s.Id].leaders[leader.Term].node != s.PreferredLeader && w.processOf(s.PreferredLeader) != nil:
 		return "does not hand over to its preferred leader"
 	case leader.Index.GetIntents() > 0:
 		return fmt.Sprint("keeps ", leader.Index.Intents, " intents")
 	}
 	return ""
+}
+
+func (w *world) leavesActiveNode(m *api.Member) bool {
+	return m.Leaving && w.view.Node(m.Node).GetState() == api.Node_ACTIVE
 }
 
 // sumUp counts what the schedule came to.

@@ -51,12 +51,12 @@ func (f Facts) Next() (Change, *api.Member) {
 	var self *api.Member
 	for _, m := range f.Plan.Members {
 		voter, learner := Find(f.Group.Voters, m.Replica) != nil, Find(f.Group.Learners, m.Replica) != nil
-		switch {
-		case !m.Leaving && !voter && !learner:
+		switch stays := f.stays(m); {
+		case stays && !voter && !learner:
 			return AddLearner, m
-		case !m.Leaving && learner && f.CaughtUp(m.Replica):
+		case stays && learner && f.CaughtUp(m.Replica):
 			return Promote, m
-		case !m.Leaving, voter && !f.GivenUp(m.Replica) && !f.canSpare(m):
+		case stays, voter && !f.GivenUp(m.Replica) && !f.canSpare(m):
 		case m.Replica == f.Leader:
 			self = m
 		case voter || learner || f.Group.PlacementVersion < f.Plan.Version:
@@ -69,6 +69,12 @@ func (f Facts) Next() (Change, *api.Member) {
 	return None, nil
 }
 
+// stays reports whether a member of the plan is to be a voter. A recall comes too late for one that
+// is no voter, since the catalog may yet hear that it was removed, and then has its node delete it.
+func (f Facts) stays(m *api.Member) bool {
+	return !m.Leaving && (!m.Recalled || Find(f.Group.Voters, m.Replica) != nil)
+}
+
 // PlanIsCurrent reports whether the plan is at least as new as the last one that the log followed.
 func (f Facts) PlanIsCurrent() bool {
 	return f.Plan != nil && f.Plan.Version >= f.Group.PlacementVersion
@@ -78,7 +84,7 @@ func (f Facts) PlanIsCurrent() bool {
 func (f Facts) canSpare(m *api.Member) bool {
 	staying, left, healthy := 0, 0, 0
 	for _, p := range f.Plan.Members {
-		if !p.Leaving {
+		if f.stays(p) {
 			staying++
 		}
 	}
@@ -122,8 +128,8 @@ func (f Facts) Progress() (removed []api.ReplicaID, settled bool) {
 	settled = len(f.Group.Learners) == 0
 	for _, m := range f.Plan.Members {
 		voter := Find(f.Group.Voters, m.Replica) != nil
-		settled = settled && voter != m.Leaving
-		if m.Leaving && !voter && Find(f.Group.Learners, m.Replica) == nil && f.Group.PlacementVersion == f.Plan.Version {
+		settled = settled && voter == f.stays(m)
+		if !f.stays(m) && !voter && Find(f.Group.Learners, m.Replica) == nil && f.Group.PlacementVersion == f.Plan.Version {
 			removed = append(removed, m.Replica)
 		}
 	}

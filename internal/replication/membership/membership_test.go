@@ -43,6 +43,9 @@ func TestScripts(t *testing.T) {
 				f = Facts{Leader: 1, Group: &wire.Group{Voters: founders}}
 			case "plan":
 				f.Plan = &api.Shard{Members: members(list("members"), list("leaving")), Founders: founders}
+				for _, m := range f.Plan.Members {
+					m.Recalled = slices.Contains(list("recalled"), int(m.Replica))
+				}
 				d.ScanArgs(t, "version", &f.Plan.Version)
 			case "run":
 				f.Health = health{list("behind"), list("given-up"), list("stopping")}

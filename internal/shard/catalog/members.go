@@ -22,7 +22,7 @@ const (
 // tendMembers ends the moves that the shards have finished, or never will.
 func (l *leader) tendMembers(e *edit) {
 	for _, s := range l.ahead.Shards() {
-		if len(s.Joining) == 0 && every(s.Members, func(m *api.Member) bool { return !m.Leaving }) {
+		if len(s.Joining) == 0 && every(s.Members, func(m *api.Member) bool { return !m.Leaving && !m.Recalled }) {
 			continue
 		}
 		if _, report := l.roll.heard.leader(s); report != nil {
@@ -35,9 +35,11 @@ func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
 	settled := report.SettledVersion == s.Version
 	for _, m := range s.Members {
 		switch {
-		case m.Leaving && (settled || slices.Contains(report.Removed, m.Replica)):
+		case m.Leaving && settled, (m.Leaving || m.Recalled) && slices.Contains(report.Removed, m.Replica):
 			next := e.shard(s.Id)
 			next.Members = slices.DeleteFunc(next.Members, func(other *api.Member) bool { return other.Replica == m.Replica })
+		case m.Leaving && l.isNeeded(m, s, report):
+			recall(e.shard(s.Id), m.Replica)
 		case !slices.Contains(s.Joining, m.Replica):
 		// A shard with a leaving voter that no node can relieve never settles.
 		case settled || int(report.HealthyReplicas) >= len(s.Members):
@@ -46,6 +48,21 @@ func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
 			// Placement then finds the shard a replica short, and adds one.
 			leave(e.shard(s.Id), m.Node)
 			l.term.Log().Warn("giving up on a new replica", "of", s.Id, "on", m.Node)
+		}
+	}
+}
+
+// isNeeded reports whether a leaving member is fit to stay, and its shard would be short without it. Its relief
+// was lost or has left in its turn, and there may be no other node to take a new one.
+func (l *leader) isNeeded(m *api.Member, s *api.Shard, report *wire.Report) bool {
+	fit := !m.GivenUp && l.ahead.Node(m.Node).GetState() == api.Node_ACTIVE && l.roll.heard.up(m.Node)
+	return fit && len(s.Members) <= s.WantedReplicas() && int(report.HealthyReplicas) >= len(s.Members)
+}
+
+func recall(s *api.Shard, replica api.ReplicaID) {
+	for _, m := range s.Members {
+		if m.Replica == replica {
+			m.Leaving, m.Recalled = false, true
 		}
 	}
 }

@@ -174,7 +174,7 @@ func TestJoinerThatRestartsIsAddedAfresh(t *testing.T) {
 	w.holds(4, 13, 13)
 }
 
-// With three nodes, a member that is leaving has nowhere to go, so its shard never settles.
+// With three nodes, a member that is leaving a drained one has nowhere to go, so its shard never settles.
 func TestShardsThatCannotSettleDoNotHoldUpRepair(t *testing.T) {
 	w := worldWithOrders(t, 3)
 	w.tamper = func(s *api.Shard, r *wire.Report) {
@@ -184,6 +184,7 @@ func TestShardsThatCannotSettleDoNotHoldUpRepair(t *testing.T) {
 		}
 	}
 	w.leader.(*leader).change(func(e *edit) {
+		e.node(1).State = api.Node_DRAINING
 		for _, s := range w.view().Shards() {
 			leave(e.shard(s.Id), 1)
 		}
@@ -191,6 +192,23 @@ func TestShardsThatCannotSettleDoNotHoldUpRepair(t *testing.T) {
 	w.nodes[2].stop()
 	w.join("n3")
 	w.until("every shard is repaired", func() bool { return w.view().Node(3) == nil })
+}
+
+func TestARecallThatComesTooLateEndsInANewReplica(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	id := w.orders().Ranges[0].Shard
+	old := member(w.view().Shard(id), 1).Replica
+	w.leader.(*leader).change(func(e *edit) { leave(e.shard(id), 1) })
+	w.until("the recall", func() bool { return member(w.view().Shard(id), 1).GetRecalled() })
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Id == id {
+			r.Removed = []api.ReplicaID{old}
+		}
+	}
+	w.rest()
+	if member(w.view().Shard(id), 1).Replica == old {
+		t.Error("the catalog counts on a replica that its shard has removed")
+	}
 }
 
 func TestNodeThatIsFarBehindGetsTheWholeCatalog(t *testing.T) {

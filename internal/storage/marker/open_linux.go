@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// A file holds a Marker, and then the path of its data directory. Other releases sweep by that, so the size must stay.
+	// A file holds a Marker, and then the path of its data directory.
 	markerBytes = int(unsafe.Sizeof(Marker{}))
+	// sweepAbove is how many markers may pile up. A directory that seems gone may only be unmounted, or
+	// mounted in another container, so a machine with no more than that loses none.
+	sweepAbove = 256
 	// sweptPerOpen is how many other markers each start looks at.
 	sweptPerOpen = 16
 )
@@ -36,7 +39,7 @@ func Open(dir, dataDir string) (m *Marker, release func(), err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	sweep(filepath.Dir(path))
+	sweep(filepath.Dir(path), sweepAbove)
 
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Linux has had that clock since 2.6.
@@ -100,16 +103,20 @@ func changeTime(file *os.File) uint32 {
 	return uint32(stat.Ctim.Nano())
 }
 
-// sweep deletes some of the markers whose data directories are gone, so that they do not pile up.
-func sweep(dir string) {
+// sweep deletes some of the markers whose data directories are gone, if there are more than so many markers.
+func sweep(dir string, above int) {
 	entries, _ := os.ReadDir(dir)
+	if len(entries) <= above {
+		return
+	}
 	for _, i := range rand.Perm(len(entries))[:min(len(entries), sweptPerOpen)] {
 		path := filepath.Join(dir, entries[i].Name())
 		content, _ := os.ReadFile(path)
-		if len(content) <= markerBytes {
-			continue
+		dataDir := string(content[min(len(content), markerBytes):])
+		if pathOf(dir, dataDir) != path {
+			continue // Another release wrote it, in another layout.
 		}
-		if _, err := os.Stat(string(content[markerBytes:])); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(dataDir); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if file, err := lock(path, 0); err == nil {

@@ -3,6 +3,7 @@ package marker
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -115,10 +116,40 @@ func TestOnlyIdleMarkersOfDeletedDirectoriesAreSwept(t *testing.T) {
 	defer release()
 	leave(t, dir, kept)
 	leave(t, dir, deleted)
-	leave(t, dir, t.TempDir())
+	sweep(dir, 2)
 	for data, want := range map[string]bool{kept: true, running: true, deleted: false} {
 		if _, err := os.Stat(pathOf(dir, data)); (err == nil) != want {
 			t.Errorf("the marker of %s: %v", data, err)
 		}
+	}
+}
+
+func TestAMarkerOutlastsTheAbsenceOfItsVolume(t *testing.T) {
+	dir, unmounted := inMemory(t), filepath.Join(t.TempDir(), "unmounted")
+	leave(t, dir, unmounted)
+	leave(t, dir, t.TempDir())
+	if !vouches(t, dir, unmounted, 200) {
+		t.Error("another node's start swept the marker")
+	}
+}
+
+func TestAMarkerOfAnotherLayoutIsNotSwept(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	if err := os.WriteFile(pathOf(dir, data), append(make([]byte, markerBytes-8), data...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	sweep(dir, 0)
+	if _, err := os.Stat(pathOf(dir, data)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMarkersDoNotPileUp(t *testing.T) {
+	dir, parent := inMemory(t), t.TempDir()
+	for i := range 2 * sweepAbove {
+		leave(t, dir, filepath.Join(parent, strconv.Itoa(i)))
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) > sweepAbove {
+		t.Errorf("%d markers are left", len(entries))
 	}
 }

@@ -83,9 +83,7 @@ func (a *agent) Serve(r *shard.Request) {
 	r.Reply(&wire.Reply{})
 	switch op := r.GetCatalog().GetOp().(type) {
 	case *wire.CatalogRequest_Read:
-		if view := a.env.View(); view.Version > op.Read.Since {
-			a.tell(r.From.Node, &wire.CatalogRequest{Op: &wire.CatalogRequest_News{News: view.Whole()}})
-		}
+		a.compareVersions(r.From.Node, op.Read.Since)
 	case *wire.CatalogRequest_News:
 		a.learn(op.News)
 	case *wire.CatalogRequest_Eras:
@@ -93,6 +91,17 @@ func (a *agent) Serve(r *shard.Request) {
 	default:
 		a.poked = true
 		a.heartbeat()
+	}
+}
+
+// compareVersions hears from a node that asks around. Whichever of the two has the older copy gets the newer,
+// for the older may list no node that has it, and then its own node would never ask the right one.
+func (a *agent) compareVersions(from api.NodeID, version uint64) {
+	switch view := a.env.View(); {
+	case view.Version > version:
+		a.tell(from, &wire.CatalogRequest{Op: &wire.CatalogRequest_News{News: view.Whole()}})
+	case view.Version < version:
+		a.tell(from, a.readRequest())
 	}
 }
 

@@ -63,7 +63,7 @@ func (p *Plan) Changes() []Change {
 func (p *Plan) repair(s *shard) (Change, bool) {
 	var from *node
 	for _, n := range s.staying {
-		// What is missing comes first: a node that returns may be needed to make up the number, and cannot stop leaving.
+		// What is missing comes first: a node that returns may be needed to make up the number.
 		if n.evicts(s) && (from == nil || !n.Up) && (len(s.staying) == s.wanted || n.Gone) {
 			from = n
 		}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// A newcomer is to relieve some replicas, but it dies before it has any, and is drained. No other node is left for them.
+func TestAMoveWithNowhereToGoIsCalledOff(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.rest()
+		newWorkload(w).createTables()
+		w.rest()
+		m := w.newMachine()
+		m.boot()
+		w.await("the newcomer to join", func() bool { return m.process != nil })
+		m.stranded = noShard
+		w.await("a move", func() bool { return w.holds(m) })
+		m.crash(false)
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: m.String()}}, nil)
+		w.await("the moves to be given up", func() bool { return !w.holds(m) })
+		m.stranded = 0
+		m.boot()
+		w.rest()
+	}
+}
+
+// noShard strands a machine from the catalog's news alone.
+const noShard = 1 << 30
+
+// Only a newcomer has the newest view when the catalog goes down, and the others' views do not list it.
+func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.rest()
+		leader := w.truths[api.CatalogShard].leader().machine
+		followers := w.othersThan(leader)
+		behind := followers[0]
+		behind.stranded = noShard
+		newcomer := w.newMachine()
+		newcomer.boot()
+		w.await("the newcomer to join", func() bool { return newcomer.process != nil })
+		leader.crash(true)
+		followers[1].crash(true)
+		w.sleep(time.Second)
+		if behind.process.host.View().Node(newcomer.disk.node) != nil {
+			w.fail("%s has heard of the newcomer too soon", behind)
+		}
+		behind.stranded = 0
+		w.await("the views to agree", func() bool { return behind.process.host.View().Version == newcomer.process.host.View().Version })
+	}
+}

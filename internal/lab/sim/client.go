@@ -32,6 +32,8 @@ type client struct {
 	first api.NodeID
 	// lastTry is the try that was last answered, or else the failure of the last call.
 	lastTry *history.Op
+	// retried holds the request ids under which it has made a retry.
+	retried map[string]bool
 
 	router *router.Router
 	tickAt time.Duration
@@ -39,7 +41,7 @@ type client struct {
 }
 
 func (w *world) newClient(name string) *client {
-	return &client{world: w, name: name, called: map[api.ShardID]bool{}}
+	return &client{world: w, name: name, retried: map[string]bool{}, called: map[api.ShardID]bool{}}
 }
 
 func asRefusal(err error) (refusal *api.Error) {

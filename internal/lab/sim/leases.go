@@ -5,18 +5,21 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A lease that wrongly vouches for a row reaches a client only if a page asks for that
 // row before the change arrives, which is too rare to find. So every removal of an
-// entry is held to every lease, whether or not anybody asked.
+// entry, or of the record that one carries, is held to every lease, whether or not anybody asked.
 
 // leases is what the leaders of one index shard have been told, and what happened to its entries.
 type leases struct {
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
+	// carrying holds the keys of the entries that a write has given their records.
+	carrying map[string]bool
 }
 
 type grant struct {
@@ -54,10 +57,21 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
 	for _, e := range c.Mutations {
-		if t := w.process.truths[e.Shard]; t != nil && e.Op == wire.Mutation_DELETE {
+		t := w.process.truths[e.Shard]
+		if t == nil || e.Op == wire.Mutation_RELEASE {
+			continue
+		}
+		repair := e.RecordVersion != 0
+		if e.Op == wire.Mutation_DELETE || t.carrying[string(e.Key)] && !repair {
 			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
 		}
+		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && len(e.Fields) > 0 && w.process.isUnique(e.Shard)
 	}
+}
+
+func (w *world) isUnique(id api.ShardID) bool {
+	s := w.view.Shard(id)
+	return topology.Build(w.view.Table(s.GetTable()), s.GetBuild()).GetDefinition().GetUnique()
 }
 
 // check excuses the leases of a deposed leader, which can confirm no page.

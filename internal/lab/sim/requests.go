@@ -28,12 +28,15 @@ func (l *workload) ownID() []byte { return fmt.Append(nil, l.stamps) }
 
 // recordTry records one try of a write. It is hopeless if the shard no longer knows enough to answer it.
 func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.WriteReply, err error) (op *history.Op, hopeless bool) {
+	if req.Retry {
+		c.retried[string(req.RequestId)] = true
+	}
 	switch refusal := asRefusal(err); {
 	case refusal != nil && req.Retry && !refusal.Logged:
 		err, hopeless = errNoReply, refusal.Code == api.Error_INVALID // It says nothing of the earlier tries.
 	case c.maxTombstones > 0 && strings.Contains(refusal.GetMessage(), "too old"):
 		err = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message) // So few tombstones are kept that even a first try can be.
-	case strings.Contains(refusal.GetMessage(), "dropped and created again"):
+	case strings.Contains(refusal.GetMessage(), "dropped and created again") && c.mayBeInherited(req):
 		err = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message) // It is no verdict on the record.
 	case err == nil && c.retention > 0 && req.Op == api.WriteRequest_UPDATE && len(reply.Record) == 0:
 		err, hopeless = errNoReply, true // A tombstone has no record, and the checker needs it.
@@ -41,6 +44,12 @@ func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.
 	op = history.Write(call, req, reply, err)
 	c.record(op)
 	return op, hopeless
+}
+
+// mayBeInherited reports whether a table may refuse a try for what an earlier one of its name did. A write
+// that was never retried must get through, unless so few tombstones are kept that their digest is vague.
+func (c *client) mayBeInherited(req *api.WriteRequest) bool {
+	return req.Table == trials && (c.retried[string(req.RequestId)] || c.maxTombstones > 0)
 }
 
 // misbehave makes a write to which something befalls that request ids are there for.

@@ -214,8 +214,6 @@ func (w *world) cutOffMajority(shard api.ShardID) {
 // strand keeps one follower from hearing of its shard's log and of the catalog, while it can still ask others.
 // A broken link seldom does that for long, since calls go round it.
 func (w *world) strand(shard api.ShardID) {
-	// The drop waits for a leader that hears nothing. Now and then it is to wait for a base shard's, while the others go on.
-	baseToo := w.chance(50)
 	leads := func(m *machine, concerned func(*api.Shard) bool) bool {
 		return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
 			t := w.truths[s.Id]
@@ -223,14 +221,21 @@ func (w *world) strand(shard api.ShardID) {
 		})
 	}
 	table := w.view.Shard(shard).GetTable()
-	unfit := func(m *machine) bool {
-		leadsBase := leads(m, func(s *api.Shard) bool { return s.Table == table && s.Kind == api.Shard_BASE })
-		leadsOther := leads(m, func(s *api.Shard) bool {
+	leadsBase := func(m *machine) bool {
+		return leads(m, func(s *api.Shard) bool { return s.Table == table && s.Kind == api.Shard_BASE })
+	}
+	all := slices.DeleteFunc(w.holders(shard), func(m *machine) bool {
+		return leads(m, func(s *api.Shard) bool {
 			return s.Id == api.CatalogShard || s.Table == table && s.Kind != api.Shard_BASE
 		})
-		return leadsOther || leadsBase != baseToo
+	})
+	// The drop waits for a leader that hears nothing. Now and then it is to wait for a base shard's, while the others go on.
+	if at := slices.IndexFunc(all, leadsBase); at >= 0 && w.chance(50) {
+		all = all[at:]
+	} else {
+		all = slices.DeleteFunc(all, leadsBase)
 	}
-	if all := slices.DeleteFunc(w.holders(shard), unfit); len(all) > 0 {
+	if len(all) > 0 {
 		m, d := all[0], between(w.schedule, 2*time.Second, longest)
 		w.faultsUntil = max(w.faultsUntil, w.now+d)
 		w.note("for %v: %s hears nothing of the catalog, or of the log of shard %d", d, m, shard)

@@ -53,7 +53,7 @@ type watched struct {
 
 func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	if p.truths[id] == nil {
-		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}}}
+		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, carrying: map[string]bool{}}}
 	}
 	w := &watched{process: p, id: id, kind: kind, truth: p.truths[id], space: space}
 	p.replicas[id] = w

@@ -101,3 +101,41 @@ func TestAFollowerTrustsNoEntry(t *testing.T) {
 	s.put("ann", `"email":"a@x","n":1`).succeeds()
 	s.expect(emails.logsIn() == 1, "a follower answered from its entry")
 }
+
+func TestOnlyAConfirmedLeaderMissesInAnIndexThatCarriesRecords(t *testing.T) {
+	s, emails := annSignedUp(t)
+	s.Hold(barriers(emails.shard()))
+	emails.lookUp("b@x").gets(api.Error_UNAVAILABLE)
+	emails.shard().Crash()
+	emails.lookUp("a@x").shows("ann")
+	emails.lookUp("b@x").gets(api.Error_NOT_LEADER)
+}
+
+// The catalog goes on once the shard's leader has logged its fence, so only another replica can have missed the drop.
+func TestAReplicaThatNeverHearsOfTheDropAnswersFromNoEntry(t *testing.T) {
+	for name, depose := range map[string]func(build){
+		"a follower":       func(x build) { x.shard().Crash() },
+		"a deposed leader": func(x build) { x.Hold(barriers(x.shard())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, emails := annSignedUp(t)
+			emails.shard().View = s.View()
+			depose(emails)
+			emails.becomes(api.Index_RETIRING)
+			s.Run(tick)
+			emails.lookUp("a@x").gets(api.Error_UNAVAILABLE)
+			emails.becomes(api.Index_DROPPING)
+			s.Run(tick)
+			s.signUp("bob", "a@x").succeeds()
+			emails.lookUp("a@x").gets(api.Error_UNAVAILABLE)
+		})
+	}
+}
+
+// Its source's lease has not run out, and the drop does not wait for that.
+func TestALeaderThatHasLoggedItsFenceAnswersFromNoEntry(t *testing.T) {
+	s, emails := annSignedUp(t)
+	emails.becomes(api.Index_RETIRING)
+	s.Run(2 * tick)
+	emails.lookUp("a@x").gets(api.Error_SHARD_GONE)
+}

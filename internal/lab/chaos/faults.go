@@ -43,6 +43,8 @@ var faults = []fault{
 	{"clone-and-wake", 2, (*nemesis).cloneAndWake},
 	{"damage-files", 4, (*nemesis).damageFiles},
 	{"mixed-ages", 2, (*nemesis).mixedAges},
+	{"depose-under-lease", 4, (*nemesis).deposeUnderLease},
+	{"failpoint-clocks", 3, (*nemesis).upsetClocks},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

@@ -40,8 +40,9 @@ func (l *workload) deposeUnderLease() {
 	l.churn(l.newClient("churner"), x, leader.node, end)
 
 	if l.chance(70) {
-		// These have promised nothing by the time that the others lose the leader.
-		l.estrange(leader, spared, before+after)
+		// These are free, and begin to campaign, at about the time that the others lose the leader.
+		earlier := between(l.schedule, lease.PromiseTime/2, 2*lease.PromiseTime)
+		l.inject(before-earlier, func() { l.estrange(leader, spared, earlier+after) })
 	}
 	l.inject(before, func() {
 		l.note("the leader of shard %d is to be deposed under its lease", id)
@@ -76,24 +77,24 @@ func (w *world) estrange(leader *process, others []*machine, d time.Duration) {
 // distract tries one of the lease's rules, and returns how much later the leader is to be cut off.
 func (w *world) distract(leader *process, followers []*machine, within time.Duration) (delay time.Duration) {
 	m := leader.machine
-	switch w.rand.IntN(7) {
-	case 0:
+	switch w.rand.IntN(8) {
+	case 0, 1:
 		for _, f := range followers {
 			f.keepDown(w.upTo(10*time.Millisecond), w.chance(20))
 		}
-	case 1:
+	case 2:
 		if w.suspending {
 			m.suspend(within * 3 / 4)
 		} else {
 			m.jumpClock()
 		}
-	case 2:
-		m.freeze(within * 3 / 4)
 	case 3:
+		m.freeze(within * 3 / 4)
+	case 4:
 		w.cut("nothing reaches "+m.String(), within, func(_, to *machine) bool { return to == m })
 		m.stopGently(within)
 		return lease.PromiseTime
-	case 4:
+	case 5:
 		w.note("the answers to the next rounds of %s come late", m)
 		arrival := w.now + between(w.schedule, lease.PromiseTime, 3*lease.PromiseTime)
 		w.stalledUntil = max(w.stalledUntil, arrival)
@@ -135,9 +136,18 @@ func (l *workload) churn(c *client, x *shopIndex, node api.NodeID, until time.Du
 	if field := x.Partition[0]; l.chance(60) {
 		record[field] = x.value(0)[field]
 	}
-	c.write(l.newWrite(api.WriteRequest_PUT, x.Table, fields{"id": l.rand.Int64N(2)}, record), func(*api.WriteReply) {
+	next := func(*api.WriteReply) {
 		l.askNode(x, node)
 		l.after(l.upTo(100*time.Millisecond), func() { l.churn(c, x, node, until) })
+	}
+	put := l.newWrite(api.WriteRequest_PUT, x.Table, fields{"id": l.rand.Int64N(2)}, record)
+	c.write(put, func(reply *api.WriteReply) {
+		if reply == nil || l.chance(80) {
+			next(reply)
+			return
+		}
+		// The same record once more changes nothing but its version.
+		c.write(&api.WriteRequest{Table: put.Table, Op: put.Op, Fields: put.Fields, RequestId: l.requestID(), ReturnRecord: true}, next)
 	})
 }
 

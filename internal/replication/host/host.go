@@ -38,6 +38,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -312,5 +313,5 @@ func (h *Host) Stats() Stats {
 
 type realClock struct{ start time.Time }
 
-func (c realClock) Now() time.Duration { return time.Since(c.start) }
-func (realClock) Wall() time.Time      { return time.Now().Round(0) }
+func (c realClock) Now() time.Duration { return failpoint.Monotonic(time.Since(c.start)) }
+func (realClock) Wall() time.Time      { return failpoint.Wall(time.Now().Round(0)) }

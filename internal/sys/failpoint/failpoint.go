@@ -11,4 +11,26 @@
 //
 // A line that exits deletes the file first, so that the next start survives.
 // Search for failpoint.Hit and failpoint.Skip to find the names.
+//
+// A file beside that one upsets the node's clocks: see [ClockFault].
 package failpoint
+
+import (
+	"fmt"
+	"time"
+)
+
+// ClockFault is what is wrong with a node's clocks, for as long as its String is in the ClockFile.
+type ClockFault struct {
+	// Drift is how fast the monotonic clock gains, in percent.
+	Drift int
+	// Jump is added to the wall clock.
+	Jump time.Duration
+	// Suspends stops the monotonic clock while the process is frozen, as that of a suspended machine stops.
+	Suspends bool
+}
+
+func (f ClockFault) String() string { return fmt.Sprintln(f.Drift, int64(f.Jump), f.Suspends) }
+
+// ClockFile returns the path of the file that goes with a file of failpoints.
+func ClockFile(failpoints string) string { return failpoints + ".clock" }

@@ -2,6 +2,8 @@
 
 package failpoint
 
+import "time"
+
 // Enabled says whether this build has failpoints.
 const Enabled = false
 
@@ -13,3 +15,9 @@ func Skip(string) bool { return false }
 
 // SkipAt is Skip for a step that may also be armed at one shard alone.
 func SkipAt(string, uint32) bool { return false }
+
+// Monotonic returns the time since the node started.
+func Monotonic(elapsed time.Duration) time.Duration { return elapsed }
+
+// Wall returns the time of day.
+func Wall(now time.Time) time.Time { return now }

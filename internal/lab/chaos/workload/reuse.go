@@ -96,8 +96,7 @@ func (t *Trial) Visit() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var visitors sync.WaitGroup
 	visit := func(store Store, reachable func() bool) {
-		id := t.w.serial.Add(1)
-		k := &worker{Workload: t.w, Caller: t.w.Caller(fmt.Sprint("v", id)), rng: rand.New(rand.NewPCG(t.w.Seed, 1<<61|uint64(id)))}
+		k := t.w.newVisitor()
 		k.Store, k.Timeout = store, 400*time.Millisecond
 		visitors.Go(func() {
 			for Sleep(ctx, between(k.rng, 0, 100*time.Millisecond)) {

@@ -7,7 +7,7 @@ import "time"
 const maxDrift = 25
 
 func (w *world) drawDrift() time.Duration {
-	if !w.drifting {
+	if !w.drifting && !w.deposing {
 		return 0
 	}
 	return oneOf[time.Duration](w.schedule, 0, maxDrift, maxDrift)

@@ -15,6 +15,22 @@ import (
 // A leader's lease lasts a tenth of a second, and can do harm only if a successor is elected within that time,
 // behind its back, while it is still being asked. Faults at random seldom bring all that together.
 
+// The checker's search doubles with each lookup of one unique value that overlaps the others.
+const maxOpenLookups = 4
+
+// deposeOften has no other faults, and a quick network and disks, for an election must fit into the last moments of a lease.
+func (l *workload) deposeOften() {
+	const times, gap = 12, 1500 * time.Millisecond
+	l.networkDelay, l.diskDelay = time.Millisecond, time.Millisecond
+	l.pause *= 5
+	l.startClients()
+	for range times {
+		l.inject(0, l.deposeUnderLease)
+		l.sleep(gap)
+	}
+	l.recovers(l)
+}
+
 // deposeUnderLease replaces the leader of an index shard as fast as the followers allow, without its hearing of it.
 // Readers keep asking it for one value, which a writer keeps changing.
 func (l *workload) deposeUnderLease() {
@@ -115,9 +131,13 @@ func (l *workload) pester(x *shopIndex, node api.NodeID, until time.Duration) {
 }
 
 func (l *workload) askNode(x *shopIndex, node api.NodeID) {
+	if x.Unique && l.pestering >= maxOpenLookups {
+		return
+	}
 	c := l.newClient("pesterer")
-	c.first = node
-	c.query(&api.QueryRequest{Table: x.Table, Index: x.Name, Match: x.value(0).Encode(), Limit: 50}, func(*api.QueryReply) {})
+	c.first, c.timeout = node, time.Second
+	l.pestering++
+	c.query(&api.QueryRequest{Table: x.Table, Index: x.Name, Match: x.value(0).Encode(), Limit: 50}, func(*api.QueryReply) { l.pestering-- })
 }
 
 // churn gives that value to a record, changes the record, and takes the value away again.
@@ -140,14 +160,17 @@ func (l *workload) churn(c *client, x *shopIndex, node api.NodeID, until time.Du
 		l.askNode(x, node)
 		l.after(l.upTo(100*time.Millisecond), func() { l.churn(c, x, node, until) })
 	}
-	put := l.newWrite(api.WriteRequest_PUT, x.Table, fields{"id": l.rand.Int64N(2)}, record)
+	key := fields{"id": l.rand.Int64N(2)}
+	put := l.newWrite(api.WriteRequest_PUT, x.Table, key, record)
 	c.write(put, func(reply *api.WriteReply) {
 		if reply == nil || l.chance(80) {
 			next(reply)
 			return
 		}
 		// The same record once more changes nothing but its version.
-		c.write(&api.WriteRequest{Table: put.Table, Op: put.Op, Fields: put.Fields, RequestId: l.requestID(), ReturnRecord: true}, next)
+		again := l.newWrite(put.Op, put.Table, key, fields{})
+		again.Fields = put.Fields
+		c.write(again, next)
 	})
 }
 

@@ -158,6 +158,8 @@ type settings struct {
 	proxyAbove int
 	// Where clocks are drifting, some run fast. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
+	// A deposing schedule does nothing but test leaders' leases.
+	deposing bool
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -192,6 +194,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		succession:         s.chance(8),
 		checks:             consistency.Options{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 		drifting:           s.chance(40),
+		deposing:           s.chance(5),
 		suspending:         s.chance(50),
 		grown:              s.chance(15),
 	}}
@@ -226,6 +229,8 @@ func (w *world) play(calm func(*workload)) {
 	if w.calm = calm != nil; w.calm {
 		calm(load)
 		w.recovers(load)
+	} else if w.deposing {
+		load.deposeOften()
 	} else {
 		w.playActs(load)
 	}

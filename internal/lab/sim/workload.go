@@ -46,7 +46,9 @@ type workload struct {
 	// tokens holds those of the latest writes to orders, by any client.
 	tokens  []string
 	running int
-	stopped bool
+	// pestering counts the open queries of deposeUnderLease.
+	pestering int
+	stopped   bool
 }
 
 func newWorkload(w *world) *workload {

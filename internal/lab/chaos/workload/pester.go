@@ -48,7 +48,7 @@ func (t *Target) Pester(node int) (stop func()) {
 	logIn := func() {
 		if through := t.w.nodes[node]; through.reachable() {
 			k := t.w.newVisitor()
-			k.Store, k.Timeout = through, 300*time.Millisecond
+			k.Store, k.Timeout = through, 150*time.Millisecond
 			callers.Go(func() { k.lookUp(ByEmail, t.account.Pick("email")) })
 		}
 	}

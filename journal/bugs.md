@@ -78,6 +78,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A replica whose relief was lost stayed `leaving` for good if no other node could take one, as with five replicas on six nodes of which one is drained. It still voted, but was never given the lead, and its shard was never balanced again. | We had accepted it, and the simulation excused it unless a node was to spare. A drained node counts as one, so rare schedules showed it. | The catalog recalls such a replica. A recall that comes after the removal ends in a new replica. | `TestAMoveWithNowhereToGoIsCalledOff`, `TestARecallThatComesTooLateEndsInANewReplica`, the script `recalled`; every schedule now demands it without a spare node too |
 | While the catalog was down, a node asked only those that its view listed or that had connected to it, and ignored being asked by one with a newer view. In the simulation, views stayed apart for good. | It needs the catalog's leader lost within a heartbeat of a join. The real transport reports a stranger that connects, which hides it there unless more than eight do. | A node that is asked by one with a newer view asks back. | `TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf` |
 | A starting node deleted the marker of a stopped one if it could not see that one's directory, or misread its path because the marker had another layout. The other then restarted as if after a reboot. That probably stalled one run of `chaos`, beside a build with a longer marker. | The tests had one layout, and one view of the file system. | A marker is swept only if its path matches its name, and only once 256 have piled up. | `TestAMarkerOfAnotherLayoutIsNotSwept`, `TestAMarkerOutlastsTheAbsenceOfItsVolume` |
+| A new replica counted as being copied until its shard had settled, or all members were healthy. A shard that lacked a node did neither, so eight such used up a node's allowance of copies, and no other shard was repaired there. | It needs shards of five on four nodes, and then another lost store. The test of that allowance had every member healthy. | The leader reports which joiners vote. | `TestShardsThatLackANodeDoNotHoldUpTheRepairOfOthers` |
+| A replica that won an election and learned in the same turn that it was superseded or given up, began the term while it flushed the Raft that it was discarding. | Both messages must meet in one turn. An assertion caught it in a fresh schedule. | That last flush begins no term. | `TestAReplicaThatIsSupersededAsItWinsDoesNotLead` |
+| An index shard that had logged that it was lost fetched without a pause from any other source whose log was trimmed, until it was replaced. | The scenario trimmed one source. The simulation notices only if both shards are on one node. | Every such answer is followed by a pause. | `TestAnIndexThatHasFallenOffTwoChangeLogsStopsFetching` |
+| The checker ran out of time on correct histories with dozens of overlapping logins for one email. | No client had kept so many lookups open. | Reads with one answer are thinned and ordered in a way that changes no verdict. | `TestTheRulesForReadsChangeNoVerdict`, `TestManyOverlappingReadsAreSearchedToTheEnd` |
 
 ## Found by the simulation
 

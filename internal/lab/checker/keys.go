@@ -90,8 +90,8 @@ func versionedSteps(l *life) []step[register] {
 	}
 	var all []versioned
 	write := func(w *history.Op, made history.Row, done time.Duration) {
-		all = append(all, versioned{made.Version, step[register]{w.Sent, done,
-			func(r register) (register, bool) { return r.write(w, made) }, fmt.Sprint("becomes version ", made.Version), w}})
+		all = append(all, versioned{made.Version, change(w.Sent, done,
+			func(r register) (register, bool) { return r.write(w, made) }, fmt.Sprint("becomes version ", made.Version), w)})
 	}
 	for _, w := range l.acked {
 		write(w, acknowledged(w), w.Done)
@@ -103,8 +103,8 @@ func versionedSteps(l *life) []step[register] {
 	}
 	for _, rd := range l.reads {
 		if rd.Version != 0 {
-			all = append(all, versioned{rd.Version, step[register]{rd.op.Sent, rd.op.Done,
-				func(r register) (register, bool) { return r.read(rd.Row) }, fmt.Sprint("is read as version ", rd.Version), rd.op}})
+			all = append(all, versioned{rd.Version, change(rd.op.Sent, rd.op.Done,
+				func(r register) (register, bool) { return r.read(rd.Row) }, fmt.Sprint("is read as version ", rd.Version), rd.op)})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b versioned) int { return cmp.Compare(a.version, b.version) })
@@ -137,7 +137,7 @@ func acknowledged(w *history.Op) history.Row {
 func otherSteps(l *life) []step[register] {
 	var steps []step[register]
 	absent := func(op *history.Op) {
-		steps = append(steps, step[register]{op.Sent, op.Done, func(r register) (register, bool) { return r, r.Record == nil }, "is absent", op})
+		steps = append(steps, observation(op, "is absent", func(r register) bool { return r.Record == nil }))
 	}
 	for _, rd := range l.reads {
 		if rd.Version == 0 {
@@ -150,7 +150,7 @@ func otherSteps(l *life) []step[register] {
 			absent(w)
 		case history.ConditionFailed:
 			fails := func(r register) (register, bool) { return r, !r.holds(w) || (w.IfAbsent && r.Record != nil) }
-			steps = append(steps, step[register]{w.Sent, w.Done, fails, "fails a condition", w})
+			steps = append(steps, change(w.Sent, w.Done, fails, "fails a condition", w))
 		}
 	}
 	return steps
@@ -159,7 +159,7 @@ func otherSteps(l *life) []step[register] {
 func openSteps(l *life) []step[register] {
 	var steps []step[register]
 	for _, w := range l.open {
-		steps = append(steps, step[register]{w.Sent, never, func(r register) (register, bool) { return r.maybe(w) }, "may be written", w})
+		steps = append(steps, change(w.Sent, never, func(r register) (register, bool) { return r.maybe(w) }, "may be written", w))
 	}
 	return steps
 }

@@ -207,7 +207,8 @@ func TestOwners(t *testing.T) {
 func TestASearchThatRunsOutOfTimeIsNoPass(t *testing.T) {
 	s := newScript()
 	for range 40 {
-		s.get(0, 5, 1).fails(history.NotFound)
+		// The search tries every subset of these, which it would not of plain reads.
+		s.put(0, 5, user(1, "b")).ifVersion(9).fails(history.ConditionFailed)
 	}
 	s.put(6, 7, user(1, "a")).ok(1)
 	s.get(8, 9, 1).fails(history.NotFound)

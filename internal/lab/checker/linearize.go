@@ -20,6 +20,18 @@ type step[S any] struct {
 	// What and op explain the step. Op may be nil.
 	what string
 	op   *history.Op
+	// answer is set for a read, and is the same for reads that are possible in the same states.
+	answer string
+}
+
+// change returns a step that keeps its own place in the search, whatever it does.
+func change[S any](from, to time.Duration, apply func(S) (S, bool), what string, op *history.Op) step[S] {
+	return step[S]{from: from, to: to, apply: apply, what: what, op: op}
+}
+
+// observation returns the step of a call that changed nothing. What must say all that holds asks of the state.
+func observation[S any](op *history.Op, what string, holds func(S) bool) step[S] {
+	return step[S]{from: op.Sent, to: op.Done, apply: func(s S) (S, bool) { return s, holds(s) }, what: what, op: op, answer: what}
 }
 
 // search asks Porcupine for an order of steps, starting from S's zero value.
@@ -36,17 +48,18 @@ type search[S any] struct {
 
 func (s search[S]) run(c *checker) {
 	model := porcupine.Model{
-		Init:  func() any { return *new(S) },
-		Equal: func(a, b any) bool { return s.equal(a.(S), b.(S)) },
+		Init: func() any { return chained[S]{} },
+		// States are compared only after the same steps, and then the heads are the same too.
+		Equal: func(a, b any) bool { return s.equal(a.(chained[S]).state, b.(chained[S]).state) },
 		Step: func(state, input, _ any) (bool, any) {
-			next, ok := input.(*step[S]).apply(state.(S))
+			next, ok := input.(*link[S]).take(state.(chained[S]))
 			return ok, next
 		},
 	}
-	steps := s.seen
+	steps := withoutSpanningReads(s.seen)
 	result := porcupine.CheckOperationsTimeout(model, operations(steps), c.Timeout)
 	if result != porcupine.Ok && s.all != nil {
-		steps = s.all()
+		steps = withoutSpanningReads(s.all())
 		result = porcupine.CheckOperationsTimeout(model, operations(steps), c.Timeout)
 	}
 	if result == porcupine.Ok {
@@ -67,8 +80,9 @@ func (s search[S]) run(c *checker) {
 
 func operations[S any](steps []step[S]) []porcupine.Operation {
 	ops := make([]porcupine.Operation, len(steps))
-	for i := range steps {
-		s := &steps[i]
+	links := chain(steps)
+	for i := range links {
+		s := &links[i]
 		// Bounds cross only where P1 is broken already.
 		ops[i] = porcupine.Operation{Input: s, Call: int64(min(s.from, s.to)), Return: int64(s.to)}
 	}

@@ -116,8 +116,7 @@ func (c *checker) addLookups(us *uniques, x *index) {
 			continue
 		}
 		u := us.of(x, q.Search.Match)
-		u.answers = append(u.answers, step[owners]{q.Sent, q.Done,
-			func(o owners) (owners, bool) { return o, slices.Equal(o.keys, found) }, fmt.Sprint("is found with ", found), q})
+		u.answers = append(u.answers, observation(q, fmt.Sprint("is found with ", found), func(o owners) bool { return slices.Equal(o.keys, found) }))
 	}
 }
 
@@ -150,8 +149,8 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 	case 0:
 		c.violate(P2, w, "refused as a duplicate, but no other record had any of its values during the call, in a unique index that existed then")
 	case 1:
-		other := func(o owners) (owners, bool) { return o, len(o.keys) > 1 || (len(o.keys) == 1 && !o.has(l.key)) }
-		taken[0].answers = append(taken[0].answers, step[owners]{w.Sent, w.Done, other, "is refused to " + l.key, w})
+		other := func(o owners) bool { return len(o.keys) > 1 || (len(o.keys) == 1 && !o.has(l.key)) }
+		taken[0].answers = append(taken[0].answers, observation(w, "is refused to "+l.key, other))
 	}
 }
 
@@ -159,11 +158,11 @@ func (u *unique) steps(withOpen bool) []step[owners] {
 	steps := slices.Clone(u.answers)
 	if x := u.index; x.ready < x.dropped {
 		enforce := func(o owners) (owners, bool) { return owners{o.keys, true}, len(o.keys) <= 1 }
-		steps = append(steps, step[owners]{x.ready, x.ready, enforce, "must be unique from now on", nil})
+		steps = append(steps, change(x.ready, x.ready, enforce, "must be unique from now on", nil))
 	}
 	if at := u.index.dropped; at != never {
 		relax := func(o owners) (owners, bool) { return owners{o.keys, false}, true }
-		steps = append(steps, step[owners]{at, at, relax, "need not be unique any more", nil})
+		steps = append(steps, change(at, at, relax, "need not be unique any more", nil))
 	}
 	for _, l := range u.holders {
 		blurred := never
@@ -189,7 +188,7 @@ func (u *unique) changes(l *life, blurred time.Duration) []step[owners] {
 				next, ok := o.set(l.key, holds)
 				return next, ok && (!exact || o.has(l.key) != holds)
 			}
-			steps = append(steps, step[owners]{s.from, s.sure, apply, verb(holds) + l.key, s.write})
+			steps = append(steps, change(s.from, s.sure, apply, verb(holds)+l.key, s.write))
 		}
 		held = holds
 	}
@@ -213,7 +212,7 @@ func (u *unique) openSteps(l *life) []step[owners] {
 				return o, true
 			}
 			if possible {
-				steps = append(steps, step[owners]{w.Sent, never, apply, "perhaps " + verb(holds) + l.key, w})
+				steps = append(steps, change(w.Sent, never, apply, "perhaps "+verb(holds)+l.key, w))
 			}
 		}
 	}

@@ -164,9 +164,7 @@ func (w *world) reviveFormerGroup() {
 
 	const handOn = 20 * time.Second
 	w.faultsUntil = max(w.faultsUntil, w.now+handOn+longest)
-	w.inject(handOn/2, func() {
-		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: reimaged.String()}}, nil)
-	})
+	w.inject(handOn/2, func() { w.drain(reimaged, handOn/2+longest) })
 	w.inject(handOn, func() {
 		if w.holds(absent) || w.holds(reimaged) {
 			return

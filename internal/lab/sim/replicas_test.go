@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // With three replicas this is the case that only an operator can decide.
@@ -35,4 +37,30 @@ func TestFiveReplicasComeBackFromAPowerCutWithoutOneNode(t *testing.T) {
 		load.stopped = true
 		w.settle("after the power cut")
 	}
+}
+
+// With four nodes, a shard of five can never let go of the member on a replaced store. Its copies must count as done all the same.
+func TestShardsThatLackANodeDoNotHoldUpTheRepairOfOthers(t *testing.T) {
+	w := plainWorld(t, 1)
+	for len(w.machines) < api.MaxReplicas {
+		w.addMachine()
+	}
+	w.settle("at the start")
+	for name, replicas := range []uint32{api.MaxReplicas, api.DefaultReplicas} {
+		table := &api.CreateTable{Name: fmt.Sprint("t", name), Key: []string{"id"}, Shards: 16, Replicas: replicas}
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, nil)
+		w.rest()
+	}
+	lost, emptied := w.machines[4], w.machines[3]
+	lost.crash(true)
+	lost.held++
+	w.sleep(5 * time.Second)
+	giveUp := &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{lost.disk.node}}}
+	w.operator.askCatalog(&wire.CatalogRequest{Op: giveUp}, func(*wire.CatalogReply, *api.Error) {})
+	w.sleep(w.awayAfter)
+	w.rest()
+	emptied.crash(true)
+	emptied.replaceDisk()
+	emptied.boot()
+	w.rest()
 }

@@ -125,6 +125,7 @@ func TestATermIsShownBeforeAnyPromiseInItIsSent(t *testing.T) {
 	for ask, promise := range map[raftpb.MessageType]raftpb.MessageType{raftpb.MsgVote: raftpb.MsgVoteResp, raftpb.MsgApp: raftpb.MsgAppResp} {
 		s := newSite(t)
 		s.shows(1, 1)
+		s.now += lease.PromiseTime // A replica casts no vote just after a start.
 		s.hears(2, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: &wire.RaftMessage{Type: uint32(ask), From: 2, To: 1, Term: 5, LogTerm: 1, Index: 1}}})
 		s.turns()
 		early := s.hasSent(promise)
@@ -132,6 +133,30 @@ func TestATermIsShownBeforeAnyPromiseInItIsSent(t *testing.T) {
 		if s.settle(); early || !s.hasSent(promise) {
 			t.Errorf("%v must be sent, and only after the sync", promise)
 		}
+	}
+}
+
+// The vote that elects it and the news of its twin are handled in one turn, before Raft's decisions are carried out.
+func TestAReplicaThatIsSupersededAsItWinsDoesNotLead(t *testing.T) {
+	s := newSite(t)
+	superseded := false
+	s.cfg.Superseded = func(string) { superseded = true }
+	s.cfg.Run, s.disk = 0, vfs.NewCrashableMem()
+	s.restart()
+	s.now += lease.PromiseTime
+	says := func(kind raftpb.MessageType, term api.Term) {
+		s.hears(2, &wire.Envelope{Body: &wire.Envelope_Raft{Raft: &wire.RaftMessage{Type: uint32(kind), From: 2, To: 1, Term: term}}})
+	}
+	says(raftpb.MsgTimeoutNow, 1)
+	s.settle()
+	s.shows(1, 2)
+
+	says(raftpb.MsgVoteResp, 2)
+	twin := []*wire.Incarnation{{Replica: 1, Number: 9}}
+	s.hears(3, &wire.Envelope{Body: &wire.Envelope_CrashVector{CrashVector: &wire.CrashVector{From: 3, To: 1, Vector: twin}}})
+	s.settle()
+	if !superseded || s.Stats().Elections > 0 {
+		t.Errorf("superseded: %v; terms led: %d", superseded, s.Stats().Elections)
 	}
 }
 

@@ -136,6 +136,16 @@ func (f Facts) Progress() (removed []api.ReplicaID, settled bool) {
 	return removed, settled && (len(removed) > 0 || len(f.Plan.Members) == len(f.Group.Voters))
 }
 
+// Joined returns the plan's joining replicas that have become voters. The rest of the plan may never be carried out.
+func (f Facts) Joined() (joined []api.ReplicaID) {
+	for _, replica := range f.Plan.GetJoining() {
+		if Find(f.Group.Voters, replica) != nil {
+			joined = append(joined, replica)
+		}
+	}
+	return joined
+}
+
 // After returns the group that a change, logged at an index, makes of another.
 func After(old *wire.Group, change Change, logged *wire.GroupChange, index uint64) *wire.Group {
 	m := logged.Member

@@ -180,7 +180,7 @@ func (r *replica) learnCommit(from api.ReplicaID, entry *wire.LogEnd) bool {
 func (r *replica) roleChanged(state *raft.SoftState) {
 	if state.RaftState != raft.StateLeader {
 		r.endTerm()
-	} else if r.term == nil {
+	} else if r.term == nil && !r.retiring {
 		r.beginTerm()
 	}
 	switch {

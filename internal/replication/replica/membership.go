@@ -177,7 +177,7 @@ func (r *replica) report() *wire.Report {
 	}
 	if facts := t.membership(); r.applied.Index >= t.sealedAt {
 		removed, settled := facts.Progress()
-		report.Removed = removed
+		report.Removed, report.Joined = removed, facts.Joined()
 		if settled {
 			report.SettledVersion = facts.Plan.Version
 		}

@@ -266,11 +266,19 @@ func (t *term) forget(fenced []api.ReplicaID) bool {
 	return true
 }
 
+// retireRaft stores what Raft still holds, before another Raft takes its place. An election that
+// was won in this same turn has not been acted on yet, and now must not be.
+func (r *replica) retireRaft() {
+	r.endTerm()
+	r.retiring = true
+	r.flush()
+	r.retiring = false
+}
+
 // withdraw ends the part of a replica that has been superseded or given up. Its data stays until the catalog drops it.
 func (r *replica) withdraw() {
-	r.endTerm()
+	r.retireRaft()
 	r.dismissAll()
-	r.flush()
 	r.startRaft()
 	if r.rejoin.Phase() == rejoin.Superseded {
 		r.set.Superseded(r.rejoin.Latest(r.id).Address)
@@ -281,8 +289,7 @@ func (r *replica) withdraw() {
 
 // regroup begins a new era without the voters that were given up, even if they were the majority.
 func (r *replica) regroup() {
-	r.endTerm()
-	r.flush()
+	r.retireRaft()
 	if r.rejoin.MustRecover(r.applied.Group, r.changesAfter(r.applied.Index)) {
 		r.recover()
 		r.startRaft()

@@ -39,6 +39,8 @@ type replica struct {
 	syncing [][]*raftpb.Message
 	dirty   bool
 	closed  bool
+	// retiring is set while a Raft that is about to be replaced is flushed.
+	retiring bool
 
 	term      *term // nil unless it leads
 	published published

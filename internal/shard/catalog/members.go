@@ -38,12 +38,12 @@ func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
 		case m.Leaving && settled, (m.Leaving || m.Recalled) && slices.Contains(report.Removed, m.Replica):
 			next := e.shard(s.Id)
 			next.Members = slices.DeleteFunc(next.Members, func(other *api.Member) bool { return other.Replica == m.Replica })
-		case m.Leaving && l.isNeeded(m, s, report):
+		case m.Leaving && l.isNeeded(m, s):
 			recall(e.shard(s.Id), m.Replica)
 		case !slices.Contains(s.Joining, m.Replica):
 		// A shard with a leaving voter that no node can relieve never settles.
-		case settled || int(report.HealthyReplicas) >= len(s.Members):
-			e.shard(s.Id).Joining = nil
+		case settled || slices.Contains(report.Joined, m.Replica):
+			endJoin(e.shard(s.Id), m.Replica)
 		case l.lostJoiner(m):
 			// Placement then finds the shard a replica short, and adds one.
 			leave(e.shard(s.Id), m.Node)
@@ -54,9 +54,9 @@ func (l *leader) tendMove(e *edit, s *api.Shard, report *wire.Report) {
 
 // isNeeded reports whether a leaving member is fit to stay, and its shard would be short without it. Its relief
 // was lost or has left in its turn, and there may be no other node to take a new one.
-func (l *leader) isNeeded(m *api.Member, s *api.Shard, report *wire.Report) bool {
+func (l *leader) isNeeded(m *api.Member, s *api.Shard) bool {
 	fit := !m.GivenUp && l.ahead.Node(m.Node).GetState() == api.Node_ACTIVE && l.roll.heard.up(m.Node)
-	return fit && len(s.Members) <= s.WantedReplicas() && int(report.HealthyReplicas) >= len(s.Members)
+	return fit && len(s.Members) <= s.WantedReplicas()
 }
 
 func recall(s *api.Shard, replica api.ReplicaID) {
@@ -76,9 +76,13 @@ func leave(s *api.Shard, node api.NodeID) {
 	for _, m := range s.Members {
 		if m.Node == node {
 			m.Leaving = true
-			s.Joining = slices.DeleteFunc(s.Joining, func(replica api.ReplicaID) bool { return replica == m.Replica })
+			endJoin(s, m.Replica)
 		}
 	}
+}
+
+func endJoin(s *api.Shard, replica api.ReplicaID) {
+	s.Joining = slices.DeleteFunc(s.Joining, func(other api.ReplicaID) bool { return other == replica })
 }
 
 // rebalance starts the moves that placement advises.

@@ -180,7 +180,7 @@ func TestShardsThatCannotSettleDoNotHoldUpRepair(t *testing.T) {
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		r.SettledVersion = 0
 		if member(s, 4) != nil {
-			r.Removed, r.HealthyReplicas = []api.ReplicaID{member(s, 3).GetReplica()}, 3
+			r.Removed, r.Joined = []api.ReplicaID{member(s, 3).GetReplica()}, s.Joining
 		}
 	}
 	w.leader.(*leader).change(func(e *edit) {

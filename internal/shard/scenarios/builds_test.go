@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -317,4 +318,27 @@ func TestAnIndexCanBeRepairedThoughASourceNeverLoggedTheEndOfItsScan(t *testing.
 	progress.Release()
 	s.Run(5 * time.Second)
 	orders.repair("ann", 1).succeeds()
+}
+
+// The second source's answer comes when the shard has already logged that it is lost.
+func TestAnIndexThatHasFallenOffTwoChangeLogsStopsFetching(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.baseOptions.MaxLogBytes = 500 })
+	orders := s.ready(openOrders())
+	orders.shard().Crash()
+	for i := range 200 {
+		s.open(fmt.Sprint("order", i), i).succeeds()
+	}
+	s.Run(2 * time.Second)
+
+	slow := s.Hold(sent(fetch))
+	orders.shard().Elect()
+	s.Run(moment)
+	first := slow.Steal()
+	takeAll(first[:1])
+	s.RunUntil(func() bool { return orders.shard().Report().Index.Lost })
+	takeAll(first[1:])
+	s.Run(time.Second)
+	again := s.Hold(sent(fetch))
+	s.Run(time.Second)
+	s.expect(len(first) > 1 && again.Count() == 0, "of %d sources, it still fetches from %d", len(first), again.Count())
 }

@@ -270,6 +270,7 @@ func sameNews(a, b *wire.Report) bool {
 	return a == b || a.Shard == b.Shard && a.Term == b.Term &&
 		a.SettledVersion == b.SettledVersion &&
 		slices.Equal(a.Removed, b.Removed) &&
+		slices.Equal(a.Joined, b.Joined) &&
 		slices.Equal(a.WaitingFor, b.WaitingFor) &&
 		slices.Equal(a.GivenUp, b.GivenUp) &&
 		a.Base.GetTableVersion() == b.Base.GetTableVersion() &&

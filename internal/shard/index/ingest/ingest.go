@@ -148,8 +148,8 @@ func (in *Ingester) askForRebuild(s *source, why string) {
 	if !in.state.Lost() {
 		in.term.Log().Warn(why, "source", s.shard)
 		in.log.Propose(&wire.IndexCommand{Lost: true}, nil)
-		s.pausedUntil = in.term.Now() + fetchTimeout
 	}
+	s.pausedUntil = in.term.Now() + fetchTimeout // The source would only give the same answer.
 }
 
 // Push takes a feed that a source has sent unasked.
@@ -163,6 +163,8 @@ func (in *Ingester) receive(s *source, feed *wire.Feed, fetched *fetchTime) {
 		s.inStep = false
 		if s.received < feed.Through {
 			in.askForRebuild(s, "the index has fallen off a source's change log")
+		} else {
+			s.pausedUntil = in.term.Now() + refetchPause
 		}
 	case feed.After > s.received: // An earlier feed is missing.
 		s.inStep = false

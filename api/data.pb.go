@@ -222,7 +222,9 @@ type Error struct {
 	// The refusal is in the shard's log, so it is final for every try of this request id.
 	Logged bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
 	// With NOT_CURRENT.
-	LagMs         *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	LagMs *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	// With NOT_LEADER: this node is sick or cut off, so it is unlikely to lead any other shard either.
+	Avoid         bool `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *Error) GetLagMs() uint32 {
 		return *x.LagMs
 	}
 	return 0
+}
+
+func (x *Error) GetAvoid() bool {
+	if x != nil {
+		return x.Avoid
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -1226,13 +1235,15 @@ func (x *NativeRequest) GetAccount() uint64 {
 }
 
 type NativeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Write         *WriteReply            `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
-	Get           *GetReply              `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
-	Scan          *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
-	Query         *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Write *WriteReply            `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
+	Get   *GetReply              `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
+	Scan  *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
+	Query *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
+	// If a follower has answered: the node that it takes for the leader, if any.
+	Leader        NodeID `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,11 +1320,18 @@ func (x *NativeReply) GetQuery() *QueryReply {
 	return nil
 }
 
+func (x *NativeReply) GetLeader() NodeID {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
 var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xd4\x03\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xea\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -1321,7 +1339,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x16\n" +
 	"\x06logged\x18\x05 \x01(\bR\x06logged\x12\x1a\n" +
-	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01\"\xf8\x01\n" +
+	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x14\n" +
+	"\x05avoid\x18\a \x01(\bR\x05avoid\"\xf8\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x13\n" +
@@ -1437,14 +1456,16 @@ const file_api_data_proto_rawDesc = "" +
 	"\bnext_hop\x18\t \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
-	"\aaccount\x18\x0f \x01(\x04R\aaccount\"\x84\x02\n" +
+	"\aaccount\x18\x0f \x01(\x04R\aaccount\"\xa8\x02\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05write\x12)\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyR\x03get\x12,\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyR\x04scan\x12/\n" +
-	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query2\x84\x02\n" +
+	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
+	"\x06leader\x18\a \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader2\x84\x02\n" +
 	"\aRecords\x12?\n" +
 	"\x05Write\x12\x1b.ledgerline.v1.WriteRequest\x1a\x19.ledgerline.v1.WriteReply\x129\n" +
 	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12<\n" +

@@ -31,6 +31,7 @@ func (m *Error) CloneVT() *Error {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.Leader = m.Leader
 	r.Logged = m.Logged
+	r.Avoid = m.Avoid
 	if rhs := m.LagMs; rhs != nil {
 		tmpVal := *rhs
 		r.LagMs = &tmpVal
@@ -395,6 +396,7 @@ func (m *NativeReply) CloneVT() *NativeReply {
 	r.Get = m.Get.CloneVT()
 	r.Scan = m.Scan.CloneVT()
 	r.Query = m.Query.CloneVT()
+	r.Leader = m.Leader
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -428,6 +430,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if p, q := this.LagMs, that.LagMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Avoid != that.Avoid {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -880,6 +885,9 @@ func (this *NativeReply) EqualVT(that *NativeReply) bool {
 	if !this.Query.EqualVT(that.Query) {
 		return false
 	}
+	if this.Leader != that.Leader {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -919,6 +927,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Avoid {
+		i--
+		if m.Avoid {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LagMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LagMs))
@@ -1842,6 +1860,11 @@ func (m *NativeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leader != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Query != nil {
 		size, err := m.Query.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1924,6 +1947,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.LagMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LagMs))
+	}
+	if m.Avoid {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2302,6 +2328,9 @@ func (m *NativeReply) SizeVT() (n int) {
 		l = m.Query.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Leader != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2468,6 +2497,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LagMs = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Avoid", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Avoid = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5024,6 +5073,25 @@ func (m *NativeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
+			}
+			m.Leader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leader |= NodeID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

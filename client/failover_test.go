@@ -264,8 +264,31 @@ func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
 	f.await("the client goes straight to the leader again", func() bool { return servedBy() == 1 })
 }
 
+func TestALookupGoesToTheLeaderThatAFollowersAnswerNames(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
+		reply := served(node)
+		if node != 3 {
+			reply.Leader = 3
+		}
+		return reply
+	}
+	c := f.dial(patient)
+	for id := range 20 {
+		req := query("u")
+		req.Match, _ = document(Fields{"id": id})
+		if _, err := c.Query(t.Context(), req); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if elsewhere := slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node == 3 }); len(elsewhere) != 1 {
+		t.Errorf("%d lookups went to followers, want only the first", len(elsewhere))
+	}
+}
+
 func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
 	f := newFake(t)
+	f.catalog.Tables[0].Indexes[0].Definition.CheckOnRead = true
 	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
 		if node == 3 {
 			return notLeader(0)

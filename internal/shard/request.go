@@ -27,6 +27,8 @@ type Request struct {
 	// may then pass at once, and set the Leadership that the caller is to check.
 	CallerChecks bool
 	Leadership   *wire.Leadership
+	// Leader is the node that led when a follower took the request. The reply names it.
+	Leader api.NodeID
 	// NoLease keeps its barrier from leaning on clocks, although its operation may.
 	NoLease bool
 	// Proposed must be set once the request may yet take effect. From then on
@@ -69,6 +71,9 @@ func (r *Request) Reply(reply *wire.Reply) {
 		r.respond = nil
 		if r.reservation != nil {
 			r.reservation.Release()
+		}
+		if reply != nil && reply.Follower {
+			reply.Leader = r.Leader
 		}
 		respond(reply)
 	}

@@ -891,8 +891,9 @@ func (x *Relay) GetQueries() uint32 {
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *api.Error             `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	// The answer did not come from the leader.
-	Follower bool `protobuf:"varint,2,opt,name=follower,proto3" json:"follower,omitempty"`
+	// The answer did not come from the leader, but from a replica that names this node as that, if any.
+	Follower bool       `protobuf:"varint,2,opt,name=follower,proto3" json:"follower,omitempty"`
+	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -958,6 +959,13 @@ func (x *Reply) GetFollower() bool {
 		return x.Follower
 	}
 	return false
+}
+
+func (x *Reply) GetLeader() api.NodeID {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
 }
 
 func (x *Reply) GetResult() isReply_Result {
@@ -1285,10 +1293,13 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xbb\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xdf\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
-	"\bfollower\x18\x02 \x01(\bR\bfollower\x121\n" +
+	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
+	"\x06leader\x18\n" +
+	" \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +

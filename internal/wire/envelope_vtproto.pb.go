@@ -468,6 +468,7 @@ func (m *Reply) CloneVT() *Reply {
 	}
 	r := new(Reply)
 	r.Follower = m.Follower
+	r.Leader = m.Leader
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -1684,6 +1685,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Follower != that.Follower {
+		return false
+	}
+	if this.Leader != that.Leader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3182,6 +3186,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Leader != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Follower {
 		i--
 		if m.Follower {
@@ -4150,6 +4159,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Result.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Leader != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6820,6 +6832,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Result = &Reply_MarkedInTerm{MarkedInTerm: v}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
+			}
+			m.Leader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leader |= api.NodeID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bucket", wireType)

@@ -1482,7 +1482,17 @@ type PeerHeartbeat struct {
 	Fast bool           `protobuf:"varint,9,opt,name=fast,proto3" json:"fast,omitempty"`
 	Disk api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
 	// The sender has a backlog of work, and is in no state to take leadership back.
-	Behind        bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The sender is far slower than its peers now, and wants no leadership until a while after.
+	Slow bool `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`
+	Sick bool `protobuf:"varint,12,opt,name=sick,proto3" json:"sick,omitempty"`
+	// Its usual round trip to a peer, and its usual sync.
+	RoundTripUs uint32 `protobuf:"varint,13,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	SyncUs      uint32 `protobuf:"varint,14,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	// When this was sent, by the sender's clock.
+	SentUs uint64 `protobuf:"varint,5,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
+	// The receiver's last sent_us, plus the time that the sender has had it.
+	EchoUs        uint64 `protobuf:"varint,6,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1574,48 @@ func (x *PeerHeartbeat) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *PeerHeartbeat) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetSick() bool {
+	if x != nil {
+		return x.Sick
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetSyncUs() uint32 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetSentUs() uint64 {
+	if x != nil {
+		return x.SentUs
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetEchoUs() uint64 {
+	if x != nil {
+		return x.EchoUs
+	}
+	return 0
 }
 
 var File_internal_wire_replica_proto protoreflect.FileDescriptor
@@ -1691,7 +1743,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xca\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xe1\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -1700,7 +1752,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04fast\x18\t \x01(\bR\x04fast\x12-\n" +
 	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
 	"\x06behind\x18\n" +
-	" \x01(\bR\x06behindB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	" \x01(\bR\x06behind\x12\x12\n" +
+	"\x04slow\x18\v \x01(\bR\x04slow\x12\x12\n" +
+	"\x04sick\x18\f \x01(\bR\x04sick\x12\"\n" +
+	"\rround_trip_us\x18\r \x01(\rR\vroundTripUs\x12\x17\n" +
+	"\async_us\x18\x0e \x01(\rR\x06syncUs\x12\x17\n" +
+	"\asent_us\x18\x05 \x01(\x04R\x06sentUs\x12\x17\n" +
+	"\aecho_us\x18\x06 \x01(\x04R\x06echoUsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once

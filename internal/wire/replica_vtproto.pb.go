@@ -536,6 +536,12 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Fast = m.Fast
 	r.Disk = m.Disk
 	r.Behind = m.Behind
+	r.Slow = m.Slow
+	r.Sick = m.Sick
+	r.RoundTripUs = m.RoundTripUs
+	r.SyncUs = m.SyncUs
+	r.SentUs = m.SentUs
+	r.EchoUs = m.EchoUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1302,6 +1308,12 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 	if this.Wanted != that.Wanted {
 		return false
 	}
+	if this.SentUs != that.SentUs {
+		return false
+	}
+	if this.EchoUs != that.EchoUs {
+		return false
+	}
 	if this.Stopping != that.Stopping {
 		return false
 	}
@@ -1309,6 +1321,18 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 		return false
 	}
 	if this.Behind != that.Behind {
+		return false
+	}
+	if this.Slow != that.Slow {
+		return false
+	}
+	if this.Sick != that.Sick {
+		return false
+	}
+	if this.RoundTripUs != that.RoundTripUs {
+		return false
+	}
+	if this.SyncUs != that.SyncUs {
 		return false
 	}
 	if this.Disk != that.Disk {
@@ -2702,6 +2726,36 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.SyncUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncUs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.RoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Sick {
+		i--
+		if m.Sick {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Behind {
 		i--
 		if m.Behind {
@@ -2731,6 +2785,16 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
+	}
+	if m.EchoUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.SentUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Wanted {
 		i--
@@ -3326,6 +3390,12 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.Wanted {
 		n += 2
 	}
+	if m.SentUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentUs))
+	}
+	if m.EchoUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoUs))
+	}
 	if m.Stopping {
 		n += 2
 	}
@@ -3334,6 +3404,18 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	}
 	if m.Behind {
 		n += 2
+	}
+	if m.Slow {
+		n += 2
+	}
+	if m.Sick {
+		n += 2
+	}
+	if m.RoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
+	}
+	if m.SyncUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncUs))
 	}
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
@@ -6633,6 +6715,44 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Wanted = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentUs", wireType)
+			}
+			m.SentUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUs", wireType)
+			}
+			m.EchoUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
@@ -6693,6 +6813,84 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sick", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sick = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
+			}
+			m.RoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)
+			}
+			m.SyncUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

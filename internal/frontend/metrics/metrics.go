@@ -99,6 +99,11 @@ func (s scrape) host(h host.Stats) {
 	s.counter("checksum_bytes", "Bytes that consistency checks have hashed.", h.CheckedBytes)
 	s.counter("checksum_differences", "Consistency checks, led by this node, in which replicas differed.", h.Differences)
 	s.counter("disk_damage", "Finds of damage to this node's files.", h.Damage)
+	sick := 0.0
+	if h.Sick {
+		sick = 1
+	}
+	s.gauge("sick", "1 while this node hands its leaderships over, for being far slower than its peers.", sick, nil)
 	s.gauge("replicas_damaged", "Replicas that have yet to get back what they lost.", float64(h.Damaged), nil)
 	s.counter("replicas_discarded", "Replicas that gave up their state, to be rebuilt from the others.", h.Rebuilds)
 	s.counter("requests_shed", "Requests refused because a lane or the log was behind.", h.Refused)

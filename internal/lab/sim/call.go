@@ -166,7 +166,7 @@ func (k *call) answer(t *try, reply *wire.Reply) {
 	}
 	if k.awaits(t) {
 		k.reply = reply
-		answer := router.Answer{Node: t.Node, Via: t.Via, Err: reply.Error, Follower: reply.Follower || t.request.GetQuery() != nil && k.Hedge}
+		answer := router.Answer{Node: t.Node, Via: t.Via, Err: reply.Error, Leader: reply.Leader, Follower: reply.Follower || t.request.GetQuery() != nil && k.Hedge}
 		k.client.route(func(r *router.Router) { r.Answered(&k.Call, answer, k.client.now) })
 	}
 }

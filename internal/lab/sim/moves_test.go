@@ -44,7 +44,9 @@ func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
 		newcomer.boot()
 		w.await("the newcomer to join", func() bool { return newcomer.process != nil })
 		leader.crash(true)
-		followers[1].crash(true)
+		for _, m := range followers[1:] {
+			m.crash(true) // A catalog of five replicas would outlive two.
+		}
 		w.sleep(time.Second)
 		if behind.process.host.View().Node(newcomer.disk.node) != nil {
 			w.fail("%s has heard of the newcomer too soon", behind)

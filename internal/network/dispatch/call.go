@@ -198,7 +198,7 @@ func (k *call) take(e event) (done bool) {
 		k.stripe.router.Lost(&k.routed, tries[at], e.lost, e.received, now)
 	default:
 		k.reply = e.reply
-		answer := router.Answer{Node: tries[at].Node, Via: tries[at].Via, Err: e.reply.Error, Follower: k.target.anyReplica}
+		answer := router.Answer{Node: tries[at].Node, Via: tries[at].Via, Err: e.reply.Error, Follower: k.target.anyReplica, Leader: e.reply.Leader}
 		k.stripe.router.Answered(&k.routed, answer, now)
 	}
 	return k.done

@@ -19,6 +19,8 @@ const (
 	maxUnanswered  = 1 << 16
 	// redialGap is the wait after a connection has failed.
 	redialGap = 50 * time.Millisecond
+	// avoidGap bounds how often a node's refusals move all its shards' calls elsewhere.
+	avoidGap = time.Second
 	// hangUpAfter ends a silent connection. After a long partition, a new connection
 	// gets through sooner than TCP would retransmit on the old one.
 	hangUpAfter = 5 * time.Second
@@ -218,6 +220,7 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uin
 }
 
 func (l *link) receive(conn *framed.Conn) error {
+	var avoidedAt time.Time
 	for {
 		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
 		message, err := conn.Receive(MaxReplyBytes)
@@ -238,6 +241,10 @@ func (l *link) receive(conn *framed.Conn) error {
 		events := l.waiting[reply.Id]
 		delete(l.waiting, reply.Id)
 		l.mu.Unlock()
+		if reply.Error.GetAvoid() && now.Sub(avoidedAt) >= avoidGap {
+			avoidedAt = now
+			l.owner.avoid(l.node)
+		}
 		if events != nil {
 			events <- event{node: l.node, id: reply.Id, reply: reply}
 		}

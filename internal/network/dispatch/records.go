@@ -66,8 +66,8 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 			bucket = d.relays.draw(id)
 		}
 		found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
-		if index.Definition.Unique && view.Size() > len(index.Ranges) {
-			// Most nodes lead none of this index, so its followers take their share. By
+		if index.Definition.Unique && index.Definition.CheckOnRead && view.Size() > len(index.Ranges) {
+			// Most nodes lead none of this index, and a follower reads the record just as a leader would. So they take their share. By
 			// the value, so that each caches a third; the hash's high bits chose the shard.
 			found.pick = uint16(id) | 1<<15
 		}

@@ -101,6 +101,16 @@ func (d *Dispatcher) suspected(node api.NodeID) {
 	}
 }
 
+// avoid tells every router that a node has given up leading.
+func (d *Dispatcher) avoid(node api.NodeID) {
+	for i := range d.stripes {
+		s := &d.stripes[i]
+		now := s.lock(nil)
+		s.router.Avoid(node, func(shard api.ShardID) bool { return d.stripeOf(shard) == s })
+		s.unlock(now)
+	}
+}
+
 // wakeAll has every open call look at the copy of the catalog again.
 func (d *Dispatcher) wakeAll() {
 	for i := range d.stripes {

@@ -2,26 +2,44 @@ package liveness
 
 import "time"
 
-// Others lead better than a node that cannot sync. So a node tries its disk now and then,
-// and sends no heartbeats while a try is stuck.
+// Others lead better than a node that cannot sync. So a node times a sync of its own now and then,
+// which shows if its disk is slow, and sends no heartbeats while one is stuck.
 
 const (
-	probeInterval = time.Second
-	stuckAfter    = 3 * time.Second
+	// A node that writes nothing else, and is well, spares its disk.
+	idleProbeInterval = time.Second
+	stuckAfter        = 3 * time.Second
 )
 
 type disk struct {
 	probing  bool
 	probedAt time.Duration
+	took     time.Duration
+	// written says that the node has logged something since the last probe.
+	written bool
 }
+
+// NoteWrites says that the node's log is in use.
+func (m *Monitor) NoteWrites() { m.disk.written = true }
 
 func (d *disk) stuck(now time.Duration) bool { return d.probing && now-d.probedAt > stuckAfter }
 
+// syncTime returns how long the last probe took, or the one under way if that is longer already.
+func (d *disk) syncTime(now time.Duration) time.Duration {
+	if d.probing {
+		return max(d.took, now-d.probedAt)
+	}
+	return d.took
+}
+
 func (m *Monitor) probeDisk(now time.Duration) {
-	d := &m.disk
-	if d.probing || now-d.probedAt < probeInterval {
+	d, interval := &m.disk, idleProbeInterval
+	if d.written || m.sickness.history != 0 {
+		interval = window * 3 / 4
+	}
+	if d.probing || now-d.probedAt < interval {
 		return
 	}
-	d.probing, d.probedAt = true, now
-	m.events.Sync(func() { d.probing = false })
+	d.probing, d.probedAt, d.written = true, now, false
+	m.events.Sync(func(synced time.Duration) { d.probing, d.took = false, synced-now })
 }

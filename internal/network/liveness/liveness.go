@@ -1,4 +1,4 @@
-// Package liveness judges which nodes are alive.
+// Package liveness judges which nodes are alive, and whether this one is sick.
 //
 // Liveness is judged per node, not per shard, and only between nodes that share
 // a shard. It decides when to hold elections, never whether an answer is right.
@@ -30,11 +30,13 @@ type Peer struct {
 	// Down means silent, disconnected, or deaf to this node.
 	Down     bool
 	Stopping bool
+	// Sick means that it says it is far slower than its peers, or lately was.
+	Sick bool
 	// Behind means that it says it has a backlog of work.
 	Behind bool
 	// Disk is what it last said of its free space.
 	Disk api.Disk_State
-	// Since is when it last came up, or got through such a backlog.
+	// Since is when it last came up, or got over a sickness or a backlog.
 	Since time.Duration
 }
 
@@ -42,13 +44,14 @@ type Peer struct {
 type Events interface {
 	Send(node api.NodeID, heartbeat *wire.PeerHeartbeat)
 	Changed(node api.NodeID, peer Peer)
-	// Sync writes something to the disk, and calls done once it is synced.
-	Sync(done func())
+	// Sync writes something to the disk, and tells done the time once it is synced.
+	Sync(done func(now time.Duration))
 }
 
 // Monitor sends and hears one node's heartbeats.
 type Monitor struct {
 	events   Events
+	self     api.NodeID
 	run      uint64
 	silence  time.Duration
 	peers    []*watched // by node
@@ -56,6 +59,7 @@ type Monitor struct {
 	sentAt   time.Duration
 	stopping bool
 	disk     disk
+	sickness sickness
 
 	space          api.Disk_State
 	behindUntil    time.Duration
@@ -66,6 +70,7 @@ type Monitor struct {
 
 type watched struct {
 	Peer
+	timing
 	node        api.NodeID
 	sharesShard bool
 	fast        bool
@@ -76,8 +81,8 @@ type watched struct {
 }
 
 // New makes the monitor of a run.
-func New(events Events, run uint64, silence, now time.Duration) *Monitor {
-	return &Monitor{events: events, run: run, silence: silence, lastTick: now, sentAt: now - Interval}
+func New(events Events, self api.NodeID, run uint64, silence, now time.Duration) *Monitor {
+	return &Monitor{events: events, self: self, run: run, silence: silence, lastTick: now, sentAt: now - Interval}
 }
 
 // Watch sets the nodes that share a shard with this one. They must be sorted.
@@ -108,13 +113,12 @@ func (m *Monitor) Tick(now time.Duration) {
 			m.setDown(p, true, now)
 		}
 	}
+	m.judgeSelf(now)
 	due := now-m.sentAt >= Interval*3/4
 	if due || m.fast || m.saidFast {
 		m.sendToAll(now)
 	}
-	if !due {
-		m.probeDisk(now)
-	}
+	m.probeDisk(now)
 }
 
 // Heard takes a peer's heartbeat.
@@ -128,6 +132,7 @@ func (m *Monitor) Heard(node api.NodeID, heartbeat *wire.PeerHeartbeat, now time
 		m.noteGap(now-p.heardAt, now)
 	}
 	p.run, p.heardAt, p.fast = heartbeat.Run, now, heartbeat.Fast
+	p.hear(heartbeat, now)
 	if heartbeat.Wanted {
 		p.wantedUntil = now + wantedFor
 	}
@@ -144,8 +149,8 @@ func (m *Monitor) Heard(node api.NodeID, heartbeat *wire.PeerHeartbeat, now time
 		p.Disk = heartbeat.Disk
 		m.events.Changed(node, p.Peer)
 	}
-	if p.Behind != heartbeat.Behind {
-		p.Behind, p.Since = heartbeat.Behind, now
+	if p.Behind != heartbeat.Behind || p.Sick != heartbeat.Sick {
+		p.Behind, p.Sick, p.Since = heartbeat.Behind, heartbeat.Sick, now
 		m.events.Changed(node, p.Peer)
 	}
 	m.setDown(p, p.deafSince != 0 && now-p.deafSince >= Interval, now)
@@ -159,6 +164,11 @@ func (m *Monitor) Disconnected(node api.NodeID, now time.Duration) {
 	if i, ok := m.find(node); ok {
 		m.setDown(m.peers[i], true, now)
 	}
+}
+
+// CutOff reports whether this node has peers, and all are down.
+func (m *Monitor) CutOff() bool {
+	return len(m.peers) > 0 && !slices.ContainsFunc(m.peers, func(p *watched) bool { return !p.Down })
 }
 
 // NoteBacklog has the peers told, for a while, that this node is behind with its work.
@@ -191,10 +201,12 @@ func (m *Monitor) sendToAll(now time.Duration) {
 }
 
 func (m *Monitor) send(p *watched, now time.Duration) {
-	m.events.Send(p.node, &wire.PeerHeartbeat{
+	heartbeat := &wire.PeerHeartbeat{
 		Run: m.run, Stopping: m.stopping, Fast: m.saidFast, Behind: now < m.behindUntil,
 		Hearing: now-p.heardAt <= m.silence, Wanted: p.sharesShard, Disk: m.space,
-	})
+	}
+	m.stamp(heartbeat, &p.timing, now)
+	m.events.Send(p.node, heartbeat)
 }
 
 func (m *Monitor) setDown(p *watched, down bool, now time.Duration) {

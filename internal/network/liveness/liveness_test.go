@@ -16,19 +16,19 @@ type node struct {
 	now        time.Duration
 	peers      map[api.NodeID]Peer
 	heartbeats int
-	syncs      []func()
+	syncs      []func(time.Duration)
 }
 
 func newNode() *node {
 	n := &node{now: time.Second, peers: map[api.NodeID]Peer{}}
-	n.Monitor = New(n, thisRun, DefaultSilence, n.now)
+	n.Monitor = New(n, 1, thisRun, DefaultSilence, n.now)
 	n.Watch([]api.NodeID{2, 3}, n.now)
 	return n
 }
 
 func (n *node) Send(api.NodeID, *wire.PeerHeartbeat) { n.heartbeats++ }
 func (n *node) Changed(id api.NodeID, peer Peer)     { n.peers[id] = peer }
-func (n *node) Sync(done func())                     { n.syncs = append(n.syncs, done) }
+func (n *node) Sync(done func(time.Duration))        { n.syncs = append(n.syncs, done) }
 
 // live ticks for a while, hearing a heartbeat from node 2 each time unless it is nil.
 func (n *node) live(d time.Duration, heartbeat *wire.PeerHeartbeat) {

@@ -32,6 +32,8 @@ type Answer struct {
 	Err       *api.Error
 	// Follower says that it may have come from a replica that does not lead.
 	Follower bool
+	// Leader, unless 0, is the node that such a replica has named.
+	Leader api.NodeID
 }
 
 // Answered takes an answer. Only a Lossy driver may pass one twice, or one to a try that was withdrawn.
@@ -44,8 +46,11 @@ func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 	case code == api.Error_SHARD_GONE:
 		r.end(c, a.Err)
 	default:
+		if a.Leader != 0 && a.Node == rt.leader {
+			rt.leader = a.Leader
+		}
 		anyReplicaSaysSo := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
-		fromLeader := a.Node == rt.leader || !a.Follower && !anyReplicaSaysSo
+		fromLeader := a.Node == rt.leader || !a.Follower && a.Leader == 0 && !anyReplicaSaysSo
 		if r.settles(c, try, a.Err, fromLeader) {
 			r.end(c, a.Err)
 		} else if a.Err != nil && !a.Err.Logged {

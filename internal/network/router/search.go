@@ -59,6 +59,27 @@ func (r *Router) routeOf(shard api.ShardID) *route {
 	return rt
 }
 
+// Avoid takes a node's word that it leads nothing, so that each of its shards need not be found out at its slow pace.
+// Their next calls go to another replica, which leads or says who does. If that is the node after all, they go back.
+// The driver says which shards it routes through this router.
+func (r *Router) Avoid(node api.NodeID, routes func(api.ShardID) bool) {
+	for _, shard := range r.cluster.View().Shards() {
+		if !routes(shard.Id) {
+			continue
+		}
+		rt := r.routeOf(shard.Id)
+		if rt.leader != node || len(rt.waiting) > 0 {
+			continue
+		}
+		for _, m := range shard.Members {
+			if m.Node != node && !m.Leaving && r.cluster.Health(m.Node) < Suspect {
+				rt.leader = m.Node
+				break
+			}
+		}
+	}
+}
+
 // pruneRoutes forgets the shards that have left the view. An open call keeps its own route.
 func (r *Router) pruneRoutes() {
 	view := r.cluster.View()

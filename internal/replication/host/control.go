@@ -34,6 +34,7 @@ type control struct {
 	// firstRun says that the store is known never to have had a log before.
 	firstRun   bool
 	work       uint64 // commands and confirmations, up to the last tick
+	appended   uint64 // entries, likewise
 	compacting bool
 }
 
@@ -89,7 +90,7 @@ func (c *control) storeMeta(done func()) {
 
 func (c *control) start() {
 	cfg := &c.host.cfg
-	c.monitor = liveness.New(events{c}, cfg.Run, cfg.Silence, c.Now())
+	c.monitor = liveness.New(events{c}, cfg.Node, cfg.Run, cfg.Silence, c.Now())
 	c.SetView(cfg.View)
 	c.ViewSaved(cfg.View)
 	c.agent = cfg.Agent(c)
@@ -126,9 +127,25 @@ func (c *control) tickMonitor() {
 	}
 	c.monitor.SetFast(fast)
 	c.monitor.SetDisk(c.host.cfg.Disk().GetState())
+	if appended := c.logs.Appended(); appended != c.appended {
+		c.appended = appended
+		c.monitor.NoteWrites()
+	}
 	c.monitor.Tick(c.Now())
+	c.host.cutOff.Store(c.monitor.CutOff())
+	c.publishSickness()
 	if fast {
 		c.After(liveness.FastInterval, func() { c.monitor.Tick(c.Now()) })
+	}
+}
+
+func (c *control) publishSickness() {
+	switch sick := c.monitor.Sick(); {
+	case c.host.sick.Swap(sick) == sick:
+	case sick:
+		c.Log().Warn("this node is far slower than its peers, and hands its leaderships over")
+	default:
+		c.Log().Info("this node is as quick as its peers again, and takes its leaderships back")
 	}
 }
 
@@ -207,4 +224,4 @@ func (e events) Changed(node api.NodeID, peer liveness.Peer) {
 	}
 }
 
-func (e events) Sync(done func()) { e.storeMeta(done) }
+func (e events) Sync(done func(time.Duration)) { e.storeMeta(func() { done(e.Now()) }) }

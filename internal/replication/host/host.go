@@ -115,6 +115,7 @@ type Host struct {
 	terms            replica.Terms
 	counters         replica.Counters
 	refused, dropped atomic.Uint64
+	sick, cutOff     atomic.Bool
 }
 
 // New opens the replicas that the logs hold, and creates those that the view adds.
@@ -292,6 +293,8 @@ type Stats struct {
 	Refused, Dropped uint64
 	// LaneDelay is how long work now waits for the busiest lane.
 	LaneDelay time.Duration
+	// Sick says that the node leads nothing that another could, for being slow.
+	Sick bool
 }
 
 // Stats returns the counts so far.
@@ -302,7 +305,7 @@ func (h *Host) Stats() Stats {
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.Checks.CheckedBytes.Load(), Differences: c.Checks.Differences.Load(),
-		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(),
+		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(), Sick: h.sick.Load(),
 	}
 	for _, w := range h.workers {
 		stats.Damaged += w.status.Load().damaged

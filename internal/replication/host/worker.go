@@ -41,7 +41,7 @@ func newWorker(h *Host) *worker {
 		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.control.firstRun, Incarnation: h.control.meta.Incarnation,
 		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
 		Lane: w.lane, Caller: w.caller,
-		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold,
+		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold, CutOff: h.cutOff.Load,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,
 		AcceptLoss: h.cfg.AcceptLoss, LogsMissing: h.logsMayBeMissing(),

@@ -19,6 +19,8 @@ import (
 const (
 	// The voters campaign in an agreed order, this far apart, to avoid split votes.
 	stagger = 15 * time.Millisecond
+	// A sick node waits for so many turns of all the voters. Its lost packets make it the first to miss a leader.
+	sickRanks = 4
 	// After a start the order is slower, so that the preferred leader wins even if it starts a little late.
 	startDelay = 300 * time.Millisecond
 	// A campaign is repeated after this long, doubling up to maxCampaignWait for the sake of slow disks.
@@ -220,10 +222,13 @@ func (r *replica) leaderLost(step time.Duration) {
 }
 
 // rank returns how many live voters should campaign before this one. The
-// preferred leader is first; the rest rotate by shard, to share a dead node's load.
+// preferred leader is first; the rest rotate by shard, to share a dead node's load. A sick one is last.
 func (r *replica) rank() int {
 	voters := r.voters()
 	preferred := r.set.View().Shard(r.shard).GetPreferredLeader()
+	if r.set.Peer(r.set.Self).Sick {
+		return len(voters) * sickRanks
+	}
 	if preferred == r.set.Self {
 		return 0
 	}
@@ -231,7 +236,7 @@ func (r *replica) rank() int {
 	for i := range voters {
 		v := voters[(i+int(r.shard))%len(voters)]
 		behind = behind || v.Replica == r.id
-		if (!behind || v.Node == preferred) && !r.set.Peer(v.Node).Down {
+		if peer := r.set.Peer(v.Node); (!behind || v.Node == preferred) && !peer.Down && !peer.Sick {
 			rank++
 		}
 	}

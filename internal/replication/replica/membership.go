@@ -94,8 +94,12 @@ func (t *term) membership() membership.Facts {
 
 // A term is its own membership.Health.
 
-func (t *term) GivenUp(id api.ReplicaID) bool    { return t.r.rejoin.IsGivenUp(id) }
-func (t *term) WantsToLead(node api.NodeID) bool { return !t.r.set.Peer(node).Stopping }
+func (t *term) GivenUp(id api.ReplicaID) bool { return t.r.rejoin.IsGivenUp(id) }
+
+func (t *term) WantsToLead(node api.NodeID) bool {
+	peer := t.r.set.Peer(node)
+	return !peer.Stopping && !peer.Sick
+}
 
 func (t *term) CaughtUp(id api.ReplicaID) bool {
 	f := t.follower(id)
@@ -106,7 +110,7 @@ func (t *term) CaughtUp(id api.ReplicaID) bool {
 func (t *term) move(now time.Duration) {
 	t.seal()
 	facts := t.membership()
-	if t.r.set.stopping {
+	if t.r.set.stopping || t.r.set.Peer(t.r.set.Self).Sick {
 		t.handOver(now, facts.Successor())
 	}
 	if !facts.PlanIsCurrent() || t.changing || t.r.raft.BasicStatus().LeadTransferee != 0 {

@@ -66,20 +66,36 @@ func (r *replica) serve(req *shard.Request) {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return
 	}
+	if r.term == nil {
+		req.Leader = r.nodeOf(r.leader)
+	}
 	switch {
 	case r.term != nil && r.term.leader != nil:
 		r.served = append(r.served, req)
 		r.term.serve(req)
 	case !r.normal():
 		req.Fail(notLeader(r.shard, 0))
+	case r.term == nil && r.avoided():
+		refusal := notLeader(r.shard, req.Leader)
+		refusal.Avoid = true
+		req.Fail(refusal)
 	case r.reader.Read(req):
 		r.followed = append(r.followed, req)
 	case r.leader != 0 && r.leader != r.id:
-		req.Fail(notLeader(r.shard, r.nodeOf(r.leader)))
+		req.Fail(notLeader(r.shard, req.Leader))
 	default:
 		r.parked = append(r.parked, parked{req, min(req.Deadline, r.set.Lane.Now()+maxPark)})
 	}
 	r.expireSoon(req, r.set.Lane.Now())
+}
+
+// avoided reports whether a follower's callers are better off elsewhere: its node is sick and
+// it knows a leader, or it knows none and its node hears no peer.
+func (r *replica) avoided() bool {
+	if r.leader != 0 {
+		return r.set.Peer(r.set.Self).Sick && !r.set.Peer(r.nodeOf(r.leader)).Down
+	}
+	return r.set.CutOff()
 }
 
 // serve passes on all but the requests that concern Raft itself.

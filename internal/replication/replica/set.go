@@ -75,6 +75,8 @@ type Site struct {
 	AcceptLoss bool
 	// Cold reports whether reads of the engine are apt to wait for the disk.
 	Cold func() bool
+	// CutOff reports whether the node has peers, and hears none of them.
+	CutOff func() bool
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
 	Checks     consistency.Options

@@ -1,0 +1,149 @@
+package liveness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const step = 250 * time.Microsecond
+
+// ward is some monitors that all watch each other. A node's delay holds up all that it sends, and its sync time its probes.
+type ward struct {
+	now    time.Duration
+	nodes  []*patient
+	events map[time.Duration][]func()
+}
+
+type patient struct {
+	*Monitor
+	ward        *ward
+	id          api.NodeID
+	delay, sync time.Duration
+	// skew is added to its clock, which no other knows.
+	skew time.Duration
+}
+
+func newWard(size int) *ward {
+	w := &ward{events: map[time.Duration][]func(){}}
+	for i := range size {
+		p := &patient{ward: w, id: api.NodeID(i + 1), delay: step, sync: time.Millisecond, skew: time.Duration(i+1) * time.Hour}
+		p.Monitor = New(p, p.id, uint64(p.id), DefaultSilence, p.skew)
+		w.nodes = append(w.nodes, p)
+	}
+	for _, p := range w.nodes {
+		var others []api.NodeID
+		for _, other := range w.nodes {
+			if other != p {
+				others = append(others, other.id)
+			}
+		}
+		p.Watch(others, p.skew)
+	}
+	return w
+}
+
+func (w *ward) after(d time.Duration, f func()) { w.events[w.now+d] = append(w.events[w.now+d], f) }
+
+func (p *patient) Changed(api.NodeID, Peer) {}
+
+func (p *patient) Sync(done func(time.Duration)) {
+	p.ward.after(p.sync, func() { done(p.ward.now + p.skew) })
+}
+
+func (p *patient) Send(to api.NodeID, heartbeat *wire.PeerHeartbeat) {
+	other := p.ward.nodes[to-1]
+	p.ward.after(p.delay, func() { other.Heard(p.id, heartbeat, p.ward.now+other.skew) })
+}
+
+// run returns the nodes that were sick at any time.
+func (w *ward) run(d time.Duration) (sick []api.NodeID) {
+	for end := w.now + d; w.now < end; {
+		w.now += step
+		for _, f := range w.events[w.now] {
+			f()
+		}
+		delete(w.events, w.now)
+		if w.now%(Interval/2) != 0 {
+			continue
+		}
+		for _, p := range w.nodes {
+			p.NoteWrites()
+			p.Tick(w.now + p.skew)
+			if p.Sick() && !slices.Contains(sick, p.id) {
+				sick = append(sick, p.id)
+			}
+		}
+	}
+	return sick
+}
+
+func (w *ward) expect(t *testing.T, d time.Duration, want ...api.NodeID) {
+	t.Helper()
+	if got := w.run(d); !slices.Equal(got, want) {
+		t.Fatalf("up to %v, nodes %v were sick, want %v", w.now, got, want)
+	}
+}
+
+func TestOnlyTheSlowNodeIsSickAndOnlyForAWhile(t *testing.T) {
+	for name, ail := range map[string]func(*patient, time.Duration){
+		"network": func(p *patient, by time.Duration) { p.delay += by },
+		"disk":    func(p *patient, by time.Duration) { p.sync += by },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(3)
+			w.expect(t, 5*time.Second)
+			ail(w.nodes[1], 40*time.Millisecond)
+			w.expect(t, 1200*time.Millisecond, 2)
+			w.expect(t, 10*time.Second, 2)
+			ail(w.nodes[1], -40*time.Millisecond)
+			w.run(firstRest)
+			w.expect(t, Interval, 2)
+			w.run(2 * time.Second)
+			w.expect(t, 10*time.Second)
+		})
+	}
+}
+
+func TestASlownessThatAllShareAndASingleStallAreNoSickness(t *testing.T) {
+	w := newWard(5)
+	w.run(time.Second)
+	w.nodes[0].sync = 300 * time.Millisecond
+	w.expect(t, window)
+	w.nodes[0].sync = time.Millisecond
+	w.expect(t, 5*time.Second)
+	for _, p := range w.nodes {
+		p.delay, p.sync = 40*time.Millisecond, 50*time.Millisecond
+	}
+	w.expect(t, 10*time.Second)
+}
+
+func TestOfTwoSlowPeersOnlyOneActs(t *testing.T) {
+	w := newWard(7)
+	w.run(time.Second)
+	w.nodes[2].sync, w.nodes[4].sync = 50*time.Millisecond, 50*time.Millisecond
+	w.run(2*time.Second + firstRest)
+	w.expect(t, 10*time.Second, 3)
+}
+
+func TestANodeThatIsSlowWheneverItLeadsRestsEverLonger(t *testing.T) {
+	w := newWard(3)
+	p, relapses := w.nodes[0], 0
+	for w.now < 5*time.Minute {
+		was := p.Sick()
+		w.run(Interval)
+		p.delay = 40 * time.Millisecond
+		if p.Sick() {
+			p.delay = step
+		}
+		if p.Sick() && !was {
+			relapses++
+		}
+	}
+	if relapses > 7 {
+		t.Errorf("it fell sick %d times in five minutes", relapses)
+	}
+}

@@ -195,8 +195,10 @@ type Commit struct {
 	// Of the write, to keep with its result.
 	Fingerprint uint64 `protobuf:"fixed64,14,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// For either of these reasons the result gets a tombstone.
-	Retry         bool `protobuf:"varint,15,opt,name=retry,proto3" json:"retry,omitempty"`
-	FutureId      bool `protobuf:"varint,16,opt,name=future_id,json=futureId,proto3" json:"future_id,omitempty"`
+	Retry    bool `protobuf:"varint,15,opt,name=retry,proto3" json:"retry,omitempty"`
+	FutureId bool `protobuf:"varint,16,opt,name=future_id,json=futureId,proto3" json:"future_id,omitempty"`
+	// The leader's timeline. It is left out once a commit has begun that.
+	Timeline      uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Commit) GetFutureId() bool {
 		return x.FutureId
 	}
 	return false
+}
+
+func (x *Commit) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
 }
 
 // Stored is a record as a base shard keeps it.
@@ -708,7 +717,9 @@ type Scan struct {
 	Rows   uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	Done   bool   `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	// The first few that it has met. With any, the index shards are never told that the scan is done.
-	Unindexable   []*api.Unindexable `protobuf:"bytes,6,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
+	Unindexable []*api.Unindexable `protobuf:"bytes,6,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
+	// Until it is done: the last receipt of each destination, in the order of the build's ranges.
+	Receipts      []uint64 `protobuf:"varint,7,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +796,66 @@ func (x *Scan) GetUnindexable() []*api.Unindexable {
 	return nil
 }
 
+func (x *Scan) GetReceipts() []uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// Timelines are the latest of a shard, oldest first. Each has the LSNs after its start, up to the start of the next.
+type Timelines struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Starts        []api.LSN              `protobuf:"varint,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timelines) Reset() {
+	*x = Timelines{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timelines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timelines) ProtoMessage() {}
+
+func (x *Timelines) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
+func (*Timelines) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Timelines) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Timelines) GetStarts() []api.LSN {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 // Epoch is a stretch of time whose results expire together.
 type Epoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -803,7 +874,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +886,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +899,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -888,17 +959,15 @@ type BaseState struct {
 	// No record has ever had a greater key.
 	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// The timestamps of all results that have expired and may have no tombstone.
-	Expired    []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
-	Tombstones *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// The last LSN of each earlier era.
-	Skips         []api.LSN `protobuf:"varint,20,rep,packed,name=skips,proto3" json:"skips,omitempty"`
+	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Tombstones    *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +979,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +992,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1003,13 +1072,6 @@ func (x *BaseState) GetTombstones() *Tombstones {
 	return nil
 }
 
-func (x *BaseState) GetSkips() []api.LSN {
-	if x != nil {
-		return x.Skips
-	}
-	return nil
-}
-
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
@@ -1023,7 +1085,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x03age\x18\x05 \x01(\bR\x03age\x128\n" +
 	"\ttombstone\x18\n" +
 	" \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12'\n" +
-	"\x0fdrop_tombstones\x18\v \x01(\bR\x0edropTombstones\"\xb6\x04\n" +
+	"\x0fdrop_tombstones\x18\v \x01(\bR\x0edropTombstones\"\xd2\x04\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1039,7 +1101,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
 	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05retry\x18\x0f \x01(\bR\x05retry\x12\x1b\n" +
-	"\tfuture_id\x18\x10 \x01(\bR\bfutureId\"4\n" +
+	"\tfuture_id\x18\x10 \x01(\bR\bfutureId\x12\x1a\n" +
+	"\btimeline\x18\x11 \x01(\x06R\btimeline\"4\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -1073,21 +1136,25 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"nextToDrop\x123\n" +
 	"\adropped\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\adropped\"F\n" +
 	"\vChangeBatch\x127\n" +
-	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xc6\x01\n" +
+	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xe2\x01\n" +
 	"\x04Scan\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x1d\n" +
 	"\x05start\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xc0\x01\n" +
+	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x12\x1a\n" +
+	"\breceipts\x18\a \x03(\x04R\breceipts\">\n" +
+	"\tTimelines\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
+	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\xc0\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\x12\x17\n" +
-	"\aown_ids\x18\x06 \x01(\x04R\x06ownIds\"\xd2\x03\n" +
+	"\aown_ids\x18\x06 \x01(\x04R\x06ownIds\"\xb3\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1101,8 +1168,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12;\n" +
 	"\n" +
 	"tombstones\x18\x0f \x01(\v2\x1b.ledgerline.wire.TombstonesR\n" +
-	"tombstones\x12\x1d\n" +
-	"\x05skips\x18\x14 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x05skipsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"tombstonesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -1117,7 +1183,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1129,38 +1195,39 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Tombstones)(nil),        // 7: ledgerline.wire.Tombstones
 	(*ChangeBatch)(nil),       // 8: ledgerline.wire.ChangeBatch
 	(*Scan)(nil),              // 9: ledgerline.wire.Scan
-	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
-	(*BaseState)(nil),         // 11: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 12: ledgerline.v1.Table
-	(*Attempt)(nil),           // 13: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 14: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 15: ledgerline.v1.Error
-	(*TimeSpan)(nil),          // 16: ledgerline.wire.TimeSpan
-	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
+	(*Timelines)(nil),         // 10: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
+	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 13: ledgerline.v1.Table
+	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 16: ledgerline.v1.Error
+	(*TimeSpan)(nil),          // 17: ledgerline.wire.TimeSpan
+	(*api.Unindexable)(nil),   // 18: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	12, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	6,  // 3: ledgerline.wire.BaseCommand.tombstone:type_name -> ledgerline.wire.Tombstone
 	0,  // 4: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	13, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	14, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	4,  // 6: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	14, // 7: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	15, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	15, // 7: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	16, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	4,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	15, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
 	5,  // 11: ledgerline.wire.Tombstone.result:type_name -> ledgerline.wire.IdempotencyRecord
-	16, // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
-	16, // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
-	16, // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
-	14, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	17, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	16, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	13, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	17, // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
+	17, // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
+	17, // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
+	15, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	18, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	17, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	14, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
 	9,  // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	10, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	16, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	11, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	17, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
 	7,  // 22: ledgerline.wire.BaseState.tombstones:type_name -> ledgerline.wire.Tombstones
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
@@ -1182,7 +1249,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -239,6 +239,60 @@ func (x *Mutation) GetRecordVersion() api.LSN {
 	return 0
 }
 
+// Position names a change of a base shard for good. An LSN alone is used again if the shard is set back.
+type Position struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lsn   api.LSN                `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	// The id of the timeline in which that LSN was made.
+	Timeline      uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_internal_wire_index_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Position) GetLsn() api.LSN {
+	if x != nil {
+		return x.Lsn
+	}
+	return 0
+}
+
+func (x *Position) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // FullDisk names a node whose disk cannot take every write.
 type FullDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -250,7 +304,7 @@ type FullDisk struct {
 
 func (x *FullDisk) Reset() {
 	*x = FullDisk{}
-	mi := &file_internal_wire_index_proto_msgTypes[2]
+	mi := &file_internal_wire_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +316,7 @@ func (x *FullDisk) String() string {
 func (*FullDisk) ProtoMessage() {}
 
 func (x *FullDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[2]
+	mi := &file_internal_wire_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +329,7 @@ func (x *FullDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullDisk.ProtoReflect.Descriptor instead.
 func (*FullDisk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FullDisk) GetNode() api.NodeID {
@@ -315,14 +369,18 @@ type Fetch struct {
 	// Nobody waits for the answer, so it may wait to share a ReadIndex round, or a batching proxy's frame.
 	Routine bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	// That of the index shard's leader.
-	Term          api.Term `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	Term api.Term `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	// That of `received`.
+	Timeline uint64 `protobuf:"fixed64,11,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Where the chunks were read that the index shard has logged ahead of its checkpoint.
+	ChunksReadAt  []*Position `protobuf:"bytes,12,rep,name=chunks_read_at,json=chunksReadAt,proto3" json:"chunks_read_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_index_proto_msgTypes[3]
+	mi := &file_internal_wire_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +392,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[3]
+	mi := &file_internal_wire_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +405,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fetch) GetBuild() api.BuildID {
@@ -427,6 +485,20 @@ func (x *Fetch) GetTerm() api.Term {
 	return 0
 }
 
+func (x *Fetch) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Fetch) GetChunksReadAt() []*Position {
+	if x != nil {
+		return x.ChunksReadAt
+	}
+	return nil
+}
+
 // Feed holds all that a source's changes in (after, through] do to one index shard.
 type Feed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -441,14 +513,20 @@ type Feed struct {
 	// The feed was cut short, and nothing more comes until the next fetch.
 	More bool `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
 	// Changes after `after` have been trimmed.
-	Trimmed       bool `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed bool `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// That of `through`. It may be left out if it is also that of `after`.
+	Timeline uint64 `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The fetch named a change that the source does not have. Nothing else is set.
+	Diverged bool `protobuf:"varint,10,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The source has logged that every shard of the build has its whole scan. Pushes leave this out.
+	Scanned       bool `protobuf:"varint,11,opt,name=scanned,proto3" json:"scanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_wire_index_proto_msgTypes[4]
+	mi := &file_internal_wire_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +538,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[4]
+	mi := &file_internal_wire_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +551,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Feed) GetAfter() api.LSN {
@@ -532,6 +610,27 @@ func (x *Feed) GetTrimmed() bool {
 	return false
 }
 
+func (x *Feed) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Feed) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
+func (x *Feed) GetScanned() bool {
+	if x != nil {
+		return x.Scanned
+	}
+	return false
+}
+
 // Flush is from an index shard's follower to its leader. It is answered once the
 // shard's log has the changes up to these LSNs, and all others that the leader has made visible.
 type Flush struct {
@@ -545,7 +644,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +656,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +669,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Flush) GetSources() []api.ShardID {
@@ -597,7 +696,7 @@ type FlushReply struct {
 
 func (x *FlushReply) Reset() {
 	*x = FlushReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +708,7 @@ func (x *FlushReply) String() string {
 func (*FlushReply) ProtoMessage() {}
 
 func (x *FlushReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +721,7 @@ func (x *FlushReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushReply.ProtoReflect.Descriptor instead.
 func (*FlushReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FlushReply) GetLagMs() uint32 {
@@ -646,7 +745,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +757,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +770,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intent) GetKey() []byte {
@@ -709,14 +808,18 @@ type Chunk struct {
 	// Sent when every destination has every entry.
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// The entries reflect every change up to here. With `done`: no chunk was read at a later LSN.
-	Lsn           api.LSN `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Lsn api.LSN `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	// They reflect no change beyond this.
+	ReadAt *Position `protobuf:"bytes,4,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	// The destination's last receipt, which the scan's cursor relies on.
+	Receipt       uint64 `protobuf:"varint,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +831,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +844,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetEntries() []*Mutation {
@@ -765,17 +868,33 @@ func (x *Chunk) GetLsn() api.LSN {
 	return 0
 }
 
+func (x *Chunk) GetReadAt() *Position {
+	if x != nil {
+		return x.ReadAt
+	}
+	return nil
+}
+
+func (x *Chunk) GetReceipt() uint64 {
+	if x != nil {
+		return x.Receipt
+	}
+	return 0
+}
+
 type ChunkReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source should wait this long before its next chunk.
-	WaitUs        uint32 `protobuf:"varint,1,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	WaitUs uint32 `protobuf:"varint,1,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	// How many of the source's chunks the shard has logged.
+	Receipt       uint64 `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +906,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,12 +919,19 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkReply) GetWaitUs() uint32 {
 	if x != nil {
 		return x.WaitUs
+	}
+	return 0
+}
+
+func (x *ChunkReply) GetReceipt() uint64 {
+	if x != nil {
+		return x.Receipt
 	}
 	return 0
 }
@@ -824,7 +950,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +962,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +975,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -887,7 +1013,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1025,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1038,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadReply) GetRecords() [][]byte {
@@ -959,7 +1085,7 @@ type BucketReply struct {
 
 func (x *BucketReply) Reset() {
 	*x = BucketReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1097,7 @@ func (x *BucketReply) String() string {
 func (*BucketReply) ProtoMessage() {}
 
 func (x *BucketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1110,7 @@ func (x *BucketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketReply.ProtoReflect.Descriptor instead.
 func (*BucketReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketReply) GetKeys() [][]byte {
@@ -1039,7 +1165,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_wire_index_proto_msgTypes[13]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1177,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[13]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1190,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sample) GetDefinition() *api.IndexDefinition {
@@ -1090,7 +1216,7 @@ type SampleReply struct {
 
 func (x *SampleReply) Reset() {
 	*x = SampleReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[14]
+	mi := &file_internal_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1228,7 @@ func (x *SampleReply) String() string {
 func (*SampleReply) ProtoMessage() {}
 
 func (x *SampleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[14]
+	mi := &file_internal_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1241,7 @@ func (x *SampleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleReply.ProtoReflect.Descriptor instead.
 func (*SampleReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SampleReply) GetRows() uint64 {
@@ -1175,11 +1301,14 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\v\n" +
-	"\aRELEASE\x10\x02\"[\n" +
+	"\aRELEASE\x10\x02\"A\n" +
+	"\bPosition\x12\x19\n" +
+	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\"[\n" +
 	"\bFullDisk\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12/\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\x93\x03\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xf0\x03\n" +
 	"\x05Fetch\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12'\n" +
 	"\n" +
@@ -1196,7 +1325,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aroutine\x18\t \x01(\bR\aroutine\x12\x1c\n" +
 	"\x04term\x18\n" +
-	" \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\x95\x02\n" +
+	" \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
+	"\btimeline\x18\v \x01(\x06R\btimeline\x12?\n" +
+	"\x0echunks_read_at\x18\f \x03(\v2\x19.ledgerline.wire.PositionR\fchunksReadAt\"\xe7\x02\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\x05after\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05after\x12!\n" +
 	"\athrough\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\athrough\x127\n" +
@@ -1205,7 +1336,11 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\bR\x05lease\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x18\n" +
-	"\atrimmed\x18\b \x01(\bR\atrimmed\"K\n" +
+	"\atrimmed\x18\b \x01(\bR\atrimmed\x12\x1a\n" +
+	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1a\n" +
+	"\bdiverged\x18\n" +
+	" \x01(\bR\bdiverged\x12\x18\n" +
+	"\ascanned\x18\v \x01(\bR\ascanned\"K\n" +
 	"\x05Flush\x12%\n" +
 	"\asources\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\asources\x12\x1b\n" +
 	"\x04lsns\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x04lsns\"3\n" +
@@ -1217,14 +1352,17 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
 	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\bR\x04mark\"k\n" +
+	"\x04mark\x18\x04 \x01(\bR\x04mark\"\xb9\x01\n" +
 	"\x05Chunk\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x19\n" +
-	"\x03lsn\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\"%\n" +
+	"\x03lsn\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x122\n" +
+	"\aread_at\x18\x04 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x18\n" +
+	"\areceipt\x18\x05 \x01(\x04R\areceipt\"?\n" +
 	"\n" +
 	"ChunkReply\x12\x17\n" +
-	"\await_us\x18\x01 \x01(\rR\x06waitUs\"`\n" +
+	"\await_us\x18\x01 \x01(\rR\x06waitUs\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\x04R\areceipt\"`\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12!\n" +
 	"\x05build\x18\x02 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
@@ -1267,44 +1405,47 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_index_proto_goTypes = []any{
 	(Mutation_Op)(0),            // 0: ledgerline.wire.Mutation.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
 	(*Mutation)(nil),            // 2: ledgerline.wire.Mutation
-	(*FullDisk)(nil),            // 3: ledgerline.wire.FullDisk
-	(*Fetch)(nil),               // 4: ledgerline.wire.Fetch
-	(*Feed)(nil),                // 5: ledgerline.wire.Feed
-	(*Flush)(nil),               // 6: ledgerline.wire.Flush
-	(*FlushReply)(nil),          // 7: ledgerline.wire.FlushReply
-	(*Intent)(nil),              // 8: ledgerline.wire.Intent
-	(*Chunk)(nil),               // 9: ledgerline.wire.Chunk
-	(*ChunkReply)(nil),          // 10: ledgerline.wire.ChunkReply
-	(*Read)(nil),                // 11: ledgerline.wire.Read
-	(*ReadReply)(nil),           // 12: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),         // 13: ledgerline.wire.BucketReply
-	(*Sample)(nil),              // 14: ledgerline.wire.Sample
-	(*SampleReply)(nil),         // 15: ledgerline.wire.SampleReply
-	(api.Disk_State)(0),         // 16: ledgerline.v1.Disk.State
-	(*api.Spread)(nil),          // 17: ledgerline.v1.Spread
-	(*api.IndexDefinition)(nil), // 18: ledgerline.v1.IndexDefinition
+	(*Position)(nil),            // 3: ledgerline.wire.Position
+	(*FullDisk)(nil),            // 4: ledgerline.wire.FullDisk
+	(*Fetch)(nil),               // 5: ledgerline.wire.Fetch
+	(*Feed)(nil),                // 6: ledgerline.wire.Feed
+	(*Flush)(nil),               // 7: ledgerline.wire.Flush
+	(*FlushReply)(nil),          // 8: ledgerline.wire.FlushReply
+	(*Intent)(nil),              // 9: ledgerline.wire.Intent
+	(*Chunk)(nil),               // 10: ledgerline.wire.Chunk
+	(*ChunkReply)(nil),          // 11: ledgerline.wire.ChunkReply
+	(*Read)(nil),                // 12: ledgerline.wire.Read
+	(*ReadReply)(nil),           // 13: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),         // 14: ledgerline.wire.BucketReply
+	(*Sample)(nil),              // 15: ledgerline.wire.Sample
+	(*SampleReply)(nil),         // 16: ledgerline.wire.SampleReply
+	(api.Disk_State)(0),         // 17: ledgerline.v1.Disk.State
+	(*api.Spread)(nil),          // 18: ledgerline.v1.Spread
+	(*api.IndexDefinition)(nil), // 19: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.wire.Mutation.op:type_name -> ledgerline.wire.Mutation.Op
 	1,  // 1: ledgerline.wire.Mutation.attempt:type_name -> ledgerline.wire.Attempt
-	16, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
-	3,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
-	17, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
-	2,  // 5: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
-	1,  // 6: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
-	1,  // 7: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
-	2,  // 8: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
-	18, // 9: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
+	4,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
+	18, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
+	3,  // 5: ledgerline.wire.Fetch.chunks_read_at:type_name -> ledgerline.wire.Position
+	2,  // 6: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
+	1,  // 7: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
+	1,  // 8: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
+	2,  // 9: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
+	3,  // 10: ledgerline.wire.Chunk.read_at:type_name -> ledgerline.wire.Position
+	19, // 11: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_proto_init() }
@@ -1312,15 +1453,15 @@ func file_internal_wire_index_proto_init() {
 	if File_internal_wire_index_proto != nil {
 		return
 	}
-	file_internal_wire_index_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_wire_index_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

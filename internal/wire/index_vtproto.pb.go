@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	api "github.com/ledgerline/ledgerline/api"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -71,6 +72,24 @@ func (m *Mutation) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Position) CloneVT() *Position {
+	if m == nil {
+		return (*Position)(nil)
+	}
+	r := new(Position)
+	r.Lsn = m.Lsn
+	r.Timeline = m.Timeline
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Position) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *FullDisk) CloneVT() *FullDisk {
 	if m == nil {
 		return (*FullDisk)(nil)
@@ -104,6 +123,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.FullDisk = m.FullDisk.CloneVT()
 	r.Routine = m.Routine
 	r.Term = m.Term
+	r.Timeline = m.Timeline
 	if rhs := m.Spreads; rhs != nil {
 		tmpContainer := make([]*api.Spread, len(rhs))
 		for k, v := range rhs {
@@ -114,6 +134,13 @@ func (m *Fetch) CloneVT() *Fetch {
 			}
 		}
 		r.Spreads = tmpContainer
+	}
+	if rhs := m.ChunksReadAt; rhs != nil {
+		tmpContainer := make([]*Position, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ChunksReadAt = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -138,6 +165,9 @@ func (m *Feed) CloneVT() *Feed {
 	r.Lease = m.Lease
 	r.More = m.More
 	r.Trimmed = m.Trimmed
+	r.Timeline = m.Timeline
+	r.Diverged = m.Diverged
+	r.Scanned = m.Scanned
 	if rhs := m.Mutations; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -233,6 +263,8 @@ func (m *Chunk) CloneVT() *Chunk {
 	r := new(Chunk)
 	r.Done = m.Done
 	r.Lsn = m.Lsn
+	r.ReadAt = m.ReadAt.CloneVT()
+	r.Receipt = m.Receipt
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -257,6 +289,7 @@ func (m *ChunkReply) CloneVT() *ChunkReply {
 	}
 	r := new(ChunkReply)
 	r.WaitUs = m.WaitUs
+	r.Receipt = m.Receipt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -497,6 +530,28 @@ func (this *Mutation) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Position) EqualVT(that *Position) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Lsn != that.Lsn {
+		return false
+	}
+	if this.Timeline != that.Timeline {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Position) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Position)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *FullDisk) EqualVT(that *FullDisk) bool {
 	if this == that {
 		return true
@@ -573,6 +628,26 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 	if this.Term != that.Term {
 		return false
 	}
+	if this.Timeline != that.Timeline {
+		return false
+	}
+	if len(this.ChunksReadAt) != len(that.ChunksReadAt) {
+		return false
+	}
+	for i, vx := range this.ChunksReadAt {
+		vy := that.ChunksReadAt[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Position{}
+			}
+			if q == nil {
+				q = &Position{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if !this.FullDisk.EqualVT(that.FullDisk) {
 		return false
 	}
@@ -628,6 +703,15 @@ func (this *Feed) EqualVT(that *Feed) bool {
 		return false
 	}
 	if this.Trimmed != that.Trimmed {
+		return false
+	}
+	if this.Timeline != that.Timeline {
+		return false
+	}
+	if this.Diverged != that.Diverged {
+		return false
+	}
+	if this.Scanned != that.Scanned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -750,6 +834,12 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 	if this.Lsn != that.Lsn {
 		return false
 	}
+	if !this.ReadAt.EqualVT(that.ReadAt) {
+		return false
+	}
+	if this.Receipt != that.Receipt {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -767,6 +857,9 @@ func (this *ChunkReply) EqualVT(that *ChunkReply) bool {
 		return false
 	}
 	if this.WaitUs != that.WaitUs {
+		return false
+	}
+	if this.Receipt != that.Receipt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1106,6 +1199,50 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Position) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Position) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Lsn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lsn))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *FullDisk) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1188,6 +1325,24 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if len(m.ChunksReadAt) > 0 {
+		for iNdEx := len(m.ChunksReadAt) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ChunksReadAt[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -1305,6 +1460,32 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Scanned {
+		i--
+		if m.Scanned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.Trimmed {
 		i--
@@ -1587,6 +1768,21 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Receipt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Receipt))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ReadAt != nil {
+		size, err := m.ReadAt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Lsn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lsn))
 		i--
@@ -1646,6 +1842,11 @@ func (m *ChunkReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Receipt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Receipt))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.WaitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitUs))
@@ -2073,6 +2274,22 @@ func (m *Mutation) SizeVT() (n int) {
 	return n
 }
 
+func (m *Position) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Lsn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lsn))
+	}
+	if m.Timeline != 0 {
+		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *FullDisk) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2134,6 +2351,15 @@ func (m *Fetch) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
+	if m.Timeline != 0 {
+		n += 9
+	}
+	if len(m.ChunksReadAt) > 0 {
+		for _, e := range m.ChunksReadAt {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.FullDisk != nil {
 		l = m.FullDisk.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2174,6 +2400,15 @@ func (m *Feed) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Trimmed {
+		n += 2
+	}
+	if m.Timeline != 0 {
+		n += 9
+	}
+	if m.Diverged {
+		n += 2
+	}
+	if m.Scanned {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2259,6 +2494,13 @@ func (m *Chunk) SizeVT() (n int) {
 	if m.Lsn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lsn))
 	}
+	if m.ReadAt != nil {
+		l = m.ReadAt.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Receipt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Receipt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2271,6 +2513,9 @@ func (m *ChunkReply) SizeVT() (n int) {
 	_ = l
 	if m.WaitUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitUs))
+	}
+	if m.Receipt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Receipt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2773,6 +3018,86 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Position: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Position: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lsn", wireType)
+			}
+			m.Lsn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lsn |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *FullDisk) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -3107,6 +3432,50 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChunksReadAt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChunksReadAt = append(m.ChunksReadAt, &Position{})
+			if err := m.ChunksReadAt[len(m.ChunksReadAt)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FullDisk", wireType)
@@ -3382,6 +3751,56 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Trimmed = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scanned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scanned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3937,6 +4356,61 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReadAt == nil {
+				m.ReadAt = &Position{}
+			}
+			if err := m.ReadAt.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			m.Receipt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Receipt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4003,6 +4477,25 @@ func (m *ChunkReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			m.Receipt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Receipt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -151,7 +151,12 @@ type IndexState struct {
 	// The LSN of the source's last chunk, plus one; 0 until its scan is done.
 	ScanEnds []api.LSN `protobuf:"varint,4,rep,packed,name=scan_ends,json=scanEnds,proto3" json:"scan_ends,omitempty"`
 	// No entry or tombstone from the source has a higher version.
-	Newest        []api.LSN       `protobuf:"varint,11,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Newest []api.LSN `protobuf:"varint,11,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	// The timeline of each checkpoint.
+	Timelines []uint64 `protobuf:"fixed64,12,rep,packed,name=timelines,proto3" json:"timelines,omitempty"`
+	// How many chunks have been applied.
+	Receipts      []uint64        `protobuf:"varint,13,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
+	ChunksAhead   []*ChunkAhead   `protobuf:"bytes,14,rep,name=chunks_ahead,json=chunksAhead,proto3" json:"chunks_ahead,omitempty"`
 	Intents       []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	Spreads       []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	Validated     bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
@@ -227,6 +232,27 @@ func (x *IndexState) GetNewest() []api.LSN {
 	return nil
 }
 
+func (x *IndexState) GetTimelines() []uint64 {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
+func (x *IndexState) GetReceipts() []uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *IndexState) GetChunksAhead() []*ChunkAhead {
+	if x != nil {
+		return x.ChunksAhead
+	}
+	return nil
+}
+
 func (x *IndexState) GetIntents() []*IndexCommand {
 	if x != nil {
 		return x.Intents
@@ -269,6 +295,59 @@ func (x *IndexState) GetChanges() uint64 {
 	return 0
 }
 
+// ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
+type ChunkAhead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	ReadAt        *Position              `protobuf:"bytes,2,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkAhead) Reset() {
+	*x = ChunkAhead{}
+	mi := &file_internal_wire_indexstate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkAhead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkAhead) ProtoMessage() {}
+
+func (x *ChunkAhead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_indexstate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkAhead.ProtoReflect.Descriptor instead.
+func (*ChunkAhead) Descriptor() ([]byte, []int) {
+	return file_internal_wire_indexstate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChunkAhead) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *ChunkAhead) GetReadAt() *Position {
+	if x != nil {
+		return x.ReadAt
+	}
+	return nil
+}
+
 var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
@@ -284,21 +363,28 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
-	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\xae\x03\n" +
+	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\xa8\x04\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
 	"\x0eresolved_terms\x18\x02 \x03(\x04B\b\xca\xf3\x18\x04TermR\rresolvedTerms\x12-\n" +
 	"\x12resolved_sequences\x18\x03 \x03(\x04R\x11resolvedSequences\x12$\n" +
 	"\tscan_ends\x18\x04 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bscanEnds\x12\x1f\n" +
-	"\x06newest\x18\v \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06newest\x127\n" +
+	"\x06newest\x18\v \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06newest\x12\x1c\n" +
+	"\ttimelines\x18\f \x03(\x06R\ttimelines\x12\x1a\n" +
+	"\breceipts\x18\r \x03(\x04R\breceipts\x12>\n" +
+	"\fchunks_ahead\x18\x0e \x03(\v2\x1b.ledgerline.wire.ChunkAheadR\vchunksAhead\x127\n" +
 	"\aintents\x18\x05 \x03(\v2\x1d.ledgerline.wire.IndexCommandR\aintents\x12/\n" +
 	"\aspreads\x18\x06 \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x1c\n" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x01(\x04R\achangesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	" \x01(\x04R\achanges\"X\n" +
+	"\n" +
+	"ChunkAhead\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x122\n" +
+	"\aread_at\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAtB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_indexstate_proto_rawDescOnce sync.Once
@@ -312,29 +398,33 @@ func file_internal_wire_indexstate_proto_rawDescGZIP() []byte {
 	return file_internal_wire_indexstate_proto_rawDescData
 }
 
-var file_internal_wire_indexstate_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_indexstate_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_indexstate_proto_goTypes = []any{
 	(*IndexCommand)(nil), // 0: ledgerline.wire.IndexCommand
 	(*IndexState)(nil),   // 1: ledgerline.wire.IndexState
-	(*Feed)(nil),         // 2: ledgerline.wire.Feed
-	(*Intent)(nil),       // 3: ledgerline.wire.Intent
-	(*Chunk)(nil),        // 4: ledgerline.wire.Chunk
-	(*api.Table)(nil),    // 5: ledgerline.v1.Table
-	(*api.Spread)(nil),   // 6: ledgerline.v1.Spread
+	(*ChunkAhead)(nil),   // 2: ledgerline.wire.ChunkAhead
+	(*Feed)(nil),         // 3: ledgerline.wire.Feed
+	(*Intent)(nil),       // 4: ledgerline.wire.Intent
+	(*Chunk)(nil),        // 5: ledgerline.wire.Chunk
+	(*api.Table)(nil),    // 6: ledgerline.v1.Table
+	(*api.Spread)(nil),   // 7: ledgerline.v1.Spread
+	(*Position)(nil),     // 8: ledgerline.wire.Position
 }
 var file_internal_wire_indexstate_proto_depIdxs = []int32{
-	2, // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
-	3, // 1: ledgerline.wire.IndexCommand.intent:type_name -> ledgerline.wire.Intent
-	4, // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
-	5, // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
-	6, // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
-	0, // 5: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
-	6, // 6: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
+	4, // 1: ledgerline.wire.IndexCommand.intent:type_name -> ledgerline.wire.Intent
+	5, // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
+	6, // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
+	7, // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
+	2, // 5: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
+	0, // 6: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
+	7, // 7: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
+	8, // 8: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_indexstate_proto_init() }
@@ -349,7 +439,7 @@ func file_internal_wire_indexstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_indexstate_proto_rawDesc), len(file_internal_wire_indexstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

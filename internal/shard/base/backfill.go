@@ -16,6 +16,9 @@ import (
 // Each entry carries its record's version, which decides between it and the
 // change log. The cursor is logged once every destination has the chunk.
 //
+// With the cursor goes each destination's receipt, which counts the chunks that it has logged. The next chunk
+// shows it that receipt, so one that has been restored from an older backup than this shard knows that it has a gap.
+//
 // An unindexable record is logged with the cursor, so no later leader forgets it. The scan
 // goes on, to list the others, but never tells the destinations that it is done. So the
 // index cannot become ready, whenever the catalog hears of the record and fails the build.
@@ -153,6 +156,10 @@ func (l *leader) sendChunk(c *chunk, partFor func(to api.ShardID) *wire.Chunk, d
 	ranges := c.build.Ranges
 	first := l.term.Rand().IntN(len(ranges))
 	unsent := slices.Concat(ranges[first:], ranges[:first])
+	if len(c.progress.Receipts) == 0 {
+		c.progress.Receipts = make([]uint64, len(ranges))
+	}
+	readAt := l.position()
 	waiting, entries := 0, 0 // the parts that are on their way, and their entries
 	failed := false
 	var send func()
@@ -162,11 +169,15 @@ func (l *leader) sendChunk(c *chunk, partFor func(to api.ShardID) *wire.Chunk, d
 			if !part.Done && len(part.Entries) == 0 {
 				continue
 			}
+			receipt := &c.progress.Receipts[topology.Locate(ranges, unsent[0].Start)]
+			part.Receipt = *receipt
+			part.ReadAt = readAt
 			waiting++
 			entries += len(part.Entries)
 			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
 				waiting--
 				entries -= len(part.Entries)
+				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
 				failed = failed || reply.Error != nil
 				c.nextAt = max(c.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
 				send()
@@ -186,6 +197,9 @@ func (l *leader) sendChunk(c *chunk, partFor func(to api.ShardID) *wire.Chunk, d
 }
 
 func (l *leader) logProgress(c *chunk) {
+	if c.progress.Done {
+		c.progress.Receipts = nil
+	}
 	l.propose(&wire.BaseCommand{Scanned: c.progress}, func(any) { l.endChunk(c) })
 }
 

@@ -2,7 +2,6 @@ package base
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
@@ -22,14 +21,6 @@ const (
 	usualBytesRead = 128 << 10
 	maxBytesRead   = 1 << 20
 )
-
-// skippedLSNs is more than a shard can have lost.
-const skippedLSNs = 1 << 32
-
-// skipped reports whether an LSN can only be that of a change which was lost when a replica was given up.
-func (m *machine) skipped(lsn api.LSN) bool {
-	return slices.ContainsFunc(m.state.Skips, func(last api.LSN) bool { return last < lsn && lsn < last+skippedLSNs })
-}
 
 func changeKey(dst []byte, lsn api.LSN) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, changePrefix), uint64(lsn))
@@ -65,10 +56,6 @@ func (m *machine) storeBatch() {
 // feed returns what the changes after an LSN do to one of a build's shards, as far as about limit bytes of batches go.
 func (m *machine) feed(b *build, to api.ShardID, after api.LSN, limit int) *wire.Feed {
 	feed := &wire.Feed{After: after, Through: m.state.Lsn, Resolved: m.state.Resolved}
-	if m.skipped(after) {
-		// The index shard has changes that the table has not, and must be rebuilt.
-		return &wire.Feed{After: after, Through: m.state.Lsn, Trimmed: true}
-	}
 	from := max(after, b.scan.Start)
 	if from >= max(m.lastMutation[to], m.openedAt) {
 		return feed

@@ -42,10 +42,12 @@ type feed struct {
 // so what it has is right, if perhaps not all.
 func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 	b := m.build(fetch.GetBuild())
-	if b == nil || fetch.Needed == 0 || fetch.Needed > m.state.Lsn {
+	if b == nil || fetch.Needed == 0 || fetch.Needed > m.state.Lsn || !m.hasAllOf(fetch) {
 		return false
 	}
-	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: m.feed(b, req.From.Shard, fetch.Received, usualBytesRead)}})
+	feed := m.feed(b, req.From.Shard, fetch.Received, usualBytesRead)
+	m.nameTimeline(feed)
+	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: feed}})
 	return true
 }
 
@@ -53,7 +55,7 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 	if b := l.build(fetch.Build); b != nil {
 		l.hear(b, req.From.Shard, fetch)
 	}
-	if fetch.Needed != 0 && fetch.Needed <= l.state.Lsn {
+	if fetch.Needed != 0 && fetch.Needed <= l.state.Lsn && l.hasAllOf(fetch) {
 		l.answerFetch(req, fetch, false)
 		return
 	}
@@ -81,6 +83,11 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 	if req.Answered() {
 		return
 	}
+	if !l.hasAllOf(fetch) {
+		invariant.Check(afterBarrier, "only a leader that has passed a barrier says that a change is lost")
+		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
+		return
+	}
 	f, now := l.feedOf(b, req.From.Shard), l.term.Now()
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == req.From {
@@ -92,6 +99,8 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 		reply = l.feed(b, req.From.Shard, fetch.Received, int(limit))
 		f.sent = reply.Through
 	}
+	l.nameTimeline(reply)
+	reply.Scanned = b.State == api.Index_READY || b.scan.Done && len(b.scan.Unindexable) == 0
 	f.subscriber = shard.Address{}
 	f.fetchedAt = now
 	f.logEnd = l.state.LogEnd
@@ -128,6 +137,7 @@ func (l *leader) push(mutations []*wire.Mutation) {
 			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}
 		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn, "a change is pushed as it is applied, and follows on from the last")
+		l.nameTimeline(feed)
 		f.sent = l.state.Lsn
 		f.pushed += feed.SizeVT()
 		if f.pushed > subscriptionBytes || l.term.Now()-f.fetchedAt > subscriptionTime {

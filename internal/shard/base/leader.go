@@ -13,6 +13,7 @@ type leader struct {
 	reader
 	term      shard.Term
 	electedAt time.Duration
+	timeline  uint64 // the id of this leader's, which is never 0
 
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
@@ -43,7 +44,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		reader: reader{m, term, cache.New(m.options.CacheBytes)}, term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{}, scanners: map[api.BuildID]*scanner{},
-		agedAt: term.Now(), fullDisk: term.FullDisk(),
+		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
 	l.scheduleTrim()
 	l.followCatalog()
@@ -99,6 +100,9 @@ func (l *leader) Report(r *wire.Report) {
 }
 
 func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
+	if c.Commit != nil && l.timelineOf(l.state.Lsn) != l.timeline {
+		c.Commit.Timeline = l.timeline
+	}
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)
 }

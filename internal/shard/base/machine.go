@@ -15,6 +15,7 @@
 // only after all earlier terms: so nothing can come between the read and the apply.
 //
 //	machine.go, changelog.go, idempotency.go   the replicated state
+//	timelines.go  telling this shard's changes from any that it has lost
 //	checksum.go  the form in which replicas compare it
 //	tombstones.go, usedids.go   what keeps a late try from taking effect twice
 //	reader.go    reads, on any replica
@@ -53,6 +54,7 @@ const (
 	tablePrefix       = 'd' // → api.Table
 	inheritedPrefix   = 'h' // → wire.UsedIds
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
+	timelinesPrefix   = 'l' // → wire.Timelines
 	recordPrefix      = 'r' // + key → wire.Stored
 
 	timestampedPrefix = 't' // + a request with a timestamped id → its tombstone, a wire.IdempotencyRecord
@@ -82,6 +84,7 @@ type machine struct {
 	builds  []*build
 	// inherited is nil unless a table of this name has been dropped.
 	inherited *wire.UsedIds
+	timelines wire.Timelines
 
 	// No change after this LSN has a mutation for the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.
@@ -119,6 +122,7 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
 	m.loadInherited()
+	m.loadTimelines()
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}
 		wire.MustDecode(table, stored)
@@ -136,8 +140,7 @@ func (m *machine) State() []byte {
 // In a new era it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term api.Term) {
 	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
-		m.state.Skips = append(m.state.Skips, m.state.Lsn)
-		m.state.Lsn += skippedLSNs
+		m.skipLSNs()
 	}
 	invariant.Check(term > m.state.Resolved.GetTerm(), "the resolved watermark only rises")
 	m.state.Resolved = &wire.Attempt{Term: term}
@@ -161,6 +164,7 @@ func (m *machine) Apply(data []byte) any {
 			scanned := c.Scanned.CloneVT()
 			b.scan.Cursor = scanned.Cursor
 			b.scan.Rows = scanned.Rows
+			b.scan.Receipts = scanned.Receipts
 			b.scan.Done = scanned.Done
 			b.scan.Unindexable = scanned.Unindexable
 		}
@@ -189,6 +193,9 @@ func (m *machine) commit(c *wire.Commit) bool {
 		return false
 	}
 
+	if c.Timeline != 0 {
+		m.enterTimeline(c.Timeline)
+	}
 	m.state.Lsn++
 	switch c.Op {
 	case wire.Commit_CREATE:

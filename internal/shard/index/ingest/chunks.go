@@ -59,7 +59,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk)
 	in.log.Propose(&wire.IndexCommand{Source: uint32(source), Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		pause := in.pace.end(in.term.Now())
-		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds())}}})
+		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source)}}})
 		if chunk.Done {
 			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.
 			s := in.sources[source]

@@ -81,6 +81,8 @@ func (in *Ingester) send(s *source, fetch *wire.Fetch, underWay *bool) {
 	fetch.Term = in.term.Number()
 	fetch.Checkpoint = in.state.Checkpoint(s.position)
 	fetch.Received = s.received
+	fetch.Timeline = s.timeline
+	fetch.ChunksReadAt = in.state.ChunksAhead(s.position)
 	fetch.InStep = s.inStep
 	fetch.WantsLease = in.wantsLease(s)
 	fetch.BacklogMs = uint32(in.queue.backlog.Milliseconds())
@@ -90,6 +92,7 @@ func (in *Ingester) send(s *source, fetch *wire.Fetch, underWay *bool) {
 	*underWay = true
 	in.fetchesSent++
 	number, sent := in.fetchesSent, freshness.Now(in.term)
+	latestTerm := in.state.LatestTerm(s.position)
 	in.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		*underWay = false
 		feed := reply.GetFeed()
@@ -97,9 +100,14 @@ func (in *Ingester) send(s *source, fetch *wire.Fetch, underWay *bool) {
 			s.pausedUntil = in.term.Now() + refetchPause + failurePause
 			return
 		}
-		if feed.Current && feed.Through < fetch.Received {
-			// Most of the source's disks have been restored from backups, which were older than this shard's.
+		// Either side may have been restored from older backups than the other. A source that has only gone
+		// back to an earlier term has all its changes, but its claims would be refused as already decided.
+		if feed.Diverged || feed.Current && feed.Resolved.GetTerm() < latestTerm {
 			in.askForRebuild(s, "the index has changes that its table has lost")
+			return
+		}
+		if feed.Scanned && !in.state.Scanned(s.position) {
+			in.askForRebuild(s, "the index has lost the end of its table's scan")
 			return
 		}
 		var fetched *fetchTime

@@ -16,6 +16,7 @@
 package ingest
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -81,7 +82,10 @@ type source struct {
 	received api.LSN // every change up to here has arrived
 	visible  api.LSN // scans reflect every change up to here
 	proposed api.LSN // the checkpoint will be here once the queue has drained
-	queued   int     // batches in the queue that are not yet visible
+	// The ids of the timelines in which the source made received and proposed.
+	timeline, proposedTimeline uint64
+
+	queued int // batches in the queue that are not yet visible
 	// inStep says that no feed has been missed, so that the source's pushes follow on from what has arrived.
 	inStep bool
 	// behindSince is when the source first said that it has more than it sent, or 0.
@@ -105,7 +109,10 @@ func New(s *state.State, term shard.Term, log *state.Proposer, listener Listener
 	in.cache = topn.New(options.CacheBytes, in.scanVisible)
 	for i, r := range s.Table.Ranges {
 		at := s.Checkpoint(i)
-		in.sources = append(in.sources, &source{position: i, shard: r.Shard, received: at, visible: at, proposed: at, proven: nothingProven})
+		in.sources = append(in.sources, &source{
+			position: i, shard: r.Shard, received: at, visible: at, proposed: at,
+			timeline: s.Timeline(i), proposedTimeline: s.Timeline(i), proven: nothingProven,
+		})
 	}
 	return in
 }
@@ -145,6 +152,7 @@ func (in *Ingester) buildAwaitsCheckpoint(s *source) bool {
 
 // askForRebuild declares the shard lost, since it can no longer follow a source.
 func (in *Ingester) askForRebuild(s *source, why string) {
+	s.pausedUntil = in.term.Now() + fetchTimeout
 	if !in.state.Lost() {
 		in.term.Log().Warn(why, "source", s.shard)
 		in.log.Propose(&wire.IndexCommand{Lost: true}, nil)
@@ -187,7 +195,10 @@ func (in *Ingester) accept(s *source, feed *wire.Feed, fetched *fetchTime) {
 	if failpoint.Skip("index-mutations") {
 		fresh = nil // This makes the index drift from its table, for tests of verification.
 	}
-	s.received = max(s.received, feed.Through)
+	if feed.Through > s.received {
+		s.received = feed.Through
+		s.timeline = cmp.Or(feed.Timeline, s.timeline)
+	}
 	in.listener.Received(fresh)
 	mustLog := len(fresh) > 0 || in.state.HasClaimsBelow(s.position, feed.Resolved)
 	in.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received, Mutations: fresh, Resolved: feed.Resolved}, fetched, mustLog)

@@ -117,6 +117,10 @@ func (in *Ingester) enqueue(s *source, feed *wire.Feed, fetched *fetchTime, must
 	}
 	if mustLog {
 		s.proposed = feed.Through
+		if s.proposedTimeline != s.timeline {
+			s.proposedTimeline = s.timeline
+			feed.Timeline = s.timeline
+		}
 	}
 	in.queue.push(&batch{source: s, feed: feed, fetched: fetched, mustLog: mustLog, bytes: feed.SizeVT(), arrived: in.term.Now()})
 	s.queued++

@@ -38,6 +38,12 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	if m.Scanned(source) {
 		return // The chunk is late, and the tombstones that would tell which of its entries are stale are gone.
 	}
+	if chunk.Receipt > m.saved.Receipts[source] {
+		m.saved.Lost = true // The shard has been set back, and the scan will not repeat the chunks that it has lost.
+		return
+	}
+	m.saved.Receipts[source]++
+	m.noteChunkAhead(source, chunk.ReadAt)
 	overtaken := m.recentWritesOf(source).noteChunk(chunk)
 	for _, e := range chunk.Entries {
 		m.mutate(source, e, overtaken(e.Key))

@@ -9,7 +9,8 @@ import (
 // every source and, if the index is unique, has found no value with two holders.
 func (s *State) Validated() bool { return s.saved.Validated }
 
-// Lost reports whether a source has trimmed changes that the shard never got. The index must then be rebuilt.
+// Lost reports whether the shard can no longer follow a source, which has trimmed changes that it never got, or
+// disagrees with it about the past. The index must then be rebuilt.
 func (s *State) Lost() bool { return s.saved.Lost }
 
 // Retired reports whether the shard has logged that it will answer no more queries.
@@ -38,7 +39,7 @@ func (s *State) Refusal(catalog *topology.View) *api.Error {
 	case s.Retired() || s.Leaving(catalog):
 		return api.Errorf(api.Error_SHARD_GONE, "index %q has been dropped or replaced", s.Index.Name)
 	case s.Lost():
-		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q fell too far behind its table, and is being rebuilt", s.Index.Name)
+		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q fell too far behind its table, or no longer agrees with it, and is being rebuilt", s.Index.Name)
 	case !s.Validated() || s.Listed(catalog).GetState() != api.Index_READY:
 		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built", s.Index.Name)
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -105,6 +106,8 @@ func (m *Machine) define(table *api.Table) {
 	m.saved.ResolvedSequences = make([]uint64, sources)
 	m.saved.ScanEnds = make([]api.LSN, sources)
 	m.saved.Newest = make([]api.LSN, sources)
+	m.saved.Timelines = make([]uint64, sources)
+	m.saved.Receipts = make([]uint64, sources)
 	m.adopt(table)
 	for _, frozen := range m.Index.Frozen {
 		if m.IsFirstBucket(frozen.Value) {
@@ -145,7 +148,11 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		m.claims.End(source, change)
 		m.saved.Changes++
 	}
-	m.saved.Checkpoints[source] = max(checkpoint, feed.Through)
+	if feed.Through > checkpoint {
+		m.saved.Checkpoints[source] = feed.Through
+		m.saved.Timelines[source] = cmp.Or(feed.Timeline, m.saved.Timelines[source])
+		m.forgetChunksReached(source)
+	}
 	if m.resolved(source).Before(feed.Resolved) {
 		m.saved.ResolvedTerms[source] = feed.Resolved.Term
 		m.saved.ResolvedSequences[source] = feed.Resolved.Sequence

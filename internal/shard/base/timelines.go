@@ -1,0 +1,80 @@
+package base
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A shard that is restored from backups gives its next changes the LSNs of those that it has lost, and
+// its terms are used again too. An index shard that has the lost changes would skip the new ones.
+//
+// So each leader's changes make a timeline, with a random id, and an index shard names what it has by
+// LSN and timeline. If this shard has that change, it has all the same changes before it, as in Raft's log matching.
+
+// maxTimelines are kept. An index shard that has slept through more leaders cannot be checked, and is rebuilt.
+const maxTimelines = 256
+
+// skippedLSNs is more than a shard can have lost.
+const skippedLSNs = 1 << 32
+
+func (m *machine) loadTimelines() {
+	wire.MustDecode(&m.timelines, slices.Clone(m.space.Get([]byte{timelinesPrefix})))
+}
+
+// enterTimeline puts the LSNs from the next one on into a timeline, unless that is the present one.
+func (m *machine) enterTimeline(id uint64) {
+	if id == m.timelineOf(m.state.Lsn) {
+		return
+	}
+	t := &m.timelines
+	dropped := max(len(t.Ids)+1-maxTimelines, 0)
+	t.Ids = append(t.Ids[dropped:], id)
+	t.Starts = append(t.Starts[dropped:], m.state.Lsn)
+	m.set([]byte{timelinesPrefix}, t)
+}
+
+// skipLSNs passes over those that lost entries may have used. They get a timeline of their own,
+// which ends the present one. Every replica must give it the same id, so that is a hash of where it begins.
+func (m *machine) skipLSNs() {
+	origin := binary.BigEndian.AppendUint64(nil, m.timelineOf(m.state.Lsn))
+	origin = binary.BigEndian.AppendUint64(origin, uint64(m.state.Lsn))
+	m.enterTimeline(xxhash.Sum64(origin) | 1)
+	m.state.Lsn += skippedLSNs
+}
+
+// timelineOf returns 0 for an LSN that is older than all that are kept.
+func (m *machine) timelineOf(lsn api.LSN) uint64 {
+	for i, start := range slices.Backward(m.timelines.Starts) {
+		if start < lsn {
+			return m.timelines.Ids[i]
+		}
+	}
+	return 0
+}
+
+func (m *machine) position() *wire.Position {
+	return &wire.Position{Lsn: m.state.Lsn, Timeline: m.timelineOf(m.state.Lsn)}
+}
+
+func (m *machine) has(lsn api.LSN, timeline uint64) bool {
+	return lsn == 0 || lsn <= m.state.Lsn && timeline != 0 && m.timelineOf(lsn) == timeline
+}
+
+// hasAllOf reports whether this replica has every change that an index shard has seen.
+// If not, it may only be behind. After a barrier it means that the two have diverged.
+func (m *machine) hasAllOf(fetch *wire.Fetch) bool {
+	lacks := func(p *wire.Position) bool { return !m.has(p.Lsn, p.Timeline) }
+	return m.has(fetch.Received, fetch.Timeline) && !slices.ContainsFunc(fetch.ChunksReadAt, lacks)
+}
+
+// nameTimeline has a feed say which timeline it ends in, if it begins in another. So nearly no push has to.
+func (m *machine) nameTimeline(feed *wire.Feed) {
+	if last := m.timelineOf(feed.Through); last != m.timelineOf(feed.After) {
+		feed.Timeline = last
+	}
+}

@@ -1,11 +1,15 @@
 package durability
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -79,33 +83,75 @@ func TestTwoSidesThatGaveEachOtherUpBecomeOneAgain(t *testing.T) {
 
 // Every machine is restored from its own backup, and one backup is later than the rest. Writes are lost, but no index may keep them.
 func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
-	l := newLab(t, 4, 100)
-	before, all := l.awaitStatus(settled), []int{a, b, c, 3}
-	latest := nodeWithIndexButNotTable(t, before)
-	l.kill(all...)
-	var restores []func()
-	for _, node := range all {
-		if l.Nodes()[node].Name != latest {
-			restores = append(restores, l.backUp(node))
-		}
+	for name, overtaken := range map[string]bool{"at once": false, "after new writes have overtaken it": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 4, 100)
+			before, all := l.awaitStatus(settled), []int{a, b, c, 3}
+			latest := nodeWithIndexButNotTable(t, before)
+			older := slices.DeleteFunc(slices.Clone(all), func(node int) bool { return l.Nodes()[node].Name == latest })
+			kept := l.acknowledged()
+			l.kill(all...)
+			var restores []func()
+			for _, node := range older {
+				restores = append(restores, l.backUp(node))
+			}
+			l.restart(all...)
+			l.write(100)
+			l.verify()
+			l.awaitStatus(healthy)
+			for _, node := range all {
+				l.PowerOff(node)
+			}
+			for _, restore := range restores {
+				restore()
+			}
+			if overtaken {
+				// The shards of the latest node wait for it, so its index shards cannot fetch.
+				l.restart(older...)
+				l.rewrite(kept, 60)
+				all = slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })
+			}
+			l.restart(all...)
+			l.awaitStatus(func(status *api.StatusReply) error {
+				if !slices.ContainsFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Index.Build > before.Indexes[0].Index.Build }) {
+					return errors.New("the index has not been rebuilt")
+				}
+				return healthy(status)
+			})
+			if l.writeOffLosses() == 0 {
+				t.Error("nothing was lost")
+			}
+		})
 	}
-	l.restart(all...)
-	l.write(100)
-	l.verify()
-	l.awaitStatus(healthy)
-	for _, node := range all {
-		l.PowerOff(node)
+}
+
+// rewrite changes accounts and changes them back, so many times each. It passes over those whose shards do not answer.
+func (l *lab) rewrite(ids []int, times int) {
+	const patience = 5 * time.Second
+	var rewritten atomic.Int32
+	var wg sync.WaitGroup
+	for _, id := range ids {
+		wg.Go(func() {
+			other := l.account(id)
+			other.Note = "another"
+			ctx, cancel := context.WithTimeout(l.t.Context(), patience)
+			defer cancel()
+			if _, err := l.table.Get(ctx, client.Fields{"id": id}, &account{}); err != nil {
+				return
+			}
+			for _, version := range slices.Repeat([]account{other, l.account(id)}, times) {
+				if _, err := l.table.Put(l.t.Context(), version); err != nil {
+					l.t.Error(err)
+					return
+				}
+			}
+			rewritten.Add(1)
+		})
 	}
-	for _, restore := range restores {
-		restore()
+	wg.Wait()
+	if rewritten.Load() == 0 {
+		l.t.Fatal("no shard took writes")
 	}
-	l.restart(all...)
-	l.awaitStatus(func(status *api.StatusReply) error {
-		if !slices.ContainsFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Index.Build > before.Indexes[0].Index.Build }) {
-			return errors.New("the index has not been rebuilt")
-		}
-		return healthy(status)
-	})
 }
 
 // nodeWithIndexButNotTable names a node that has an index shard, and lacks one of its sources.

@@ -179,7 +179,6 @@ func (m *machine) start(run uint64) {
 	p.format, p.drift = m.newestFormat(), m.drawDrift()
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true
-	m.othersMayBeOld = m.othersMayBeOld || m != m.suspect && len(p.logs.Damage()) > 0
 	p.checkDeleted(d)
 	states := appliedBySpace(d)
 	defer p.upgradeIfStopped()

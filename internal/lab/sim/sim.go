@@ -57,7 +57,7 @@ type Result struct {
 type Stats struct {
 	Time                                      time.Duration
 	Calls, Answered, CallerChecked, Forwarded int
-	Faults, OldDisks, LaterActs               int
+	Faults, OldDisks, Restores, LaterActs     int
 	Elections, Snapshots, Moves, Spreads      int
 	Builds, FailedBuilds, Rebuilds            int
 	Damaged, DamagedPairs                     int
@@ -70,7 +70,7 @@ type Stats struct {
 // Add sums up two runs.
 func (s *Stats) Add(t Stats) {
 	*s = Stats{
-		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.CallerChecked + t.CallerChecked, s.Forwarded + t.Forwarded, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.LaterActs + t.LaterActs,
+		s.Time + t.Time, s.Calls + t.Calls, s.Answered + t.Answered, s.CallerChecked + t.CallerChecked, s.Forwarded + t.Forwarded, s.Faults + t.Faults, s.OldDisks + t.OldDisks, s.Restores + t.Restores, s.LaterActs + t.LaterActs,
 		s.Elections + t.Elections, s.Snapshots + t.Snapshots, s.Moves + t.Moves, s.Spreads + t.Spreads,
 		s.Builds + t.Builds, s.FailedBuilds + t.FailedBuilds, s.Rebuilds + t.Rebuilds,
 		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
@@ -112,7 +112,7 @@ type world struct {
 	// lostNode is the store that this act has lost for good, or 0.
 	lostNode api.NodeID
 	givingUp bool
-	// othersMayBeOld says that a machine other than the suspect has lost its marker in this act, or has started on a damaged log.
+	// othersMayBeOld says that a machine other than the suspect has lost its marker in this act.
 	othersMayBeOld bool
 	// onRemoval, unless nil, is called when the catalog's leader next applies the removal of a member.
 	onRemoval func(leader *machine)
@@ -124,6 +124,8 @@ type world struct {
 	silenced api.ShardID
 	// Frames that are held up keep their time of arrival, so healing cannot cut a stall short.
 	stalledUntil time.Duration
+	// No index shard's fetch is sent before then.
+	fetchesHeldUntil time.Duration
 
 	stats Stats
 	err   error
@@ -251,6 +253,9 @@ func (w *world) play(calm func(*workload)) {
 	// A broken promise is the better explanation of a cluster that is stuck.
 	if err := checker.History(&w.history, checker.Options{Audited: w.err == nil}).Err(); err != nil {
 		w.err = errors.Join(err, w.err)
+	}
+	if w.err == nil && !w.calm && w.chance(15) {
+		w.restoreAll(load)
 	}
 }
 

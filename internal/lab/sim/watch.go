@@ -30,7 +30,13 @@ type truth struct {
 	pushed  api.LSN               // the highest LSN that any leader has pushed
 	// altered says that a fault has made a replica differ.
 	altered bool
+	// partial says that the log began before this truth did, so that commands have no digests.
+	partial bool
 	leases
+}
+
+func newTruth() *truth {
+	return &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, carrying: map[string]bool{}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -53,7 +59,7 @@ type watched struct {
 
 func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 	if p.truths[id] == nil {
-		p.truths[id] = &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, carrying: map[string]bool{}}}
+		p.truths[id] = newTruth()
 	}
 	w := &watched{process: p, id: id, kind: kind, truth: p.truths[id], space: space}
 	p.replicas[id] = w
@@ -112,6 +118,9 @@ func (w *watched) Apply(command []byte) any {
 	plain := w.readable(command)
 	w.digest = w.digest*31 + xxhash.Sum64(command)
 	t := w.truth
+	if t.partial {
+		return w.Machine.Apply(plain)
+	}
 	first := w.commands == uint64(len(t.digests))
 	if first {
 		t.digests = append(t.digests, w.digest)
@@ -169,6 +178,10 @@ type watchedEnv struct {
 }
 
 func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	if held := e.process.fetchesHeldUntil - e.process.now; held > 0 && req.GetFetch() != nil {
+		e.After(held, func() { e.Call(to, req, timeout, done) })
+		return
+	}
 	var pushed api.LSN
 	var term api.Term
 	if t := e.process.truths[to]; t != nil {

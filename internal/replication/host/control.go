@@ -67,7 +67,7 @@ func (c *control) openLog() {
 			cfg.Fatal(err)
 		}
 	}
-	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && len(cfg.Logs.Damage()) == 0 {
+	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && !c.host.logsLackAnything() {
 		c.meta.Incarnation = found.Incarnation
 	} else if len(logs) == 0 {
 		c.firstRun = cfg.Marker.Vouches(cfg.View.Node(cfg.Node).GetStore(), 0)

@@ -120,6 +120,18 @@ func (sh *Shard) FailOver() {
 	sh.Elect()
 }
 
+// BackUp returns a function that sets all of the shard's replicas back to now, terms included, and elects a leader.
+func (sh *Shard) BackUp() (restore func()) {
+	entries, terms := len(sh.log), sh.terms
+	return func() {
+		sh.Crash()
+		sh.log = slices.Clip(sh.log[:entries])
+		sh.terms = terms
+		sh.follower = nil
+		sh.Elect()
+	}
+}
+
 func (sh *Shard) abandonProposals() {
 	sh.stage.pending = slices.DeleteFunc(sh.stage.pending, func(s *Step) bool { return s.leader != nil && s.leader == sh.leader })
 }

@@ -37,6 +37,11 @@ func (s *Store) DamagedSegment() (segment uint64, ok bool) {
 // Doubtful reports whether the log's last changes may have been in a gap: its vote, its meta or its last entries.
 func (l *Log) Doubtful() bool { return l.doubtful }
 
+// Intact reports whether the log lacks nothing. So it is after a gap that an earlier start has made good.
+func (l *Log) Intact() bool {
+	return !l.doubtful && l.stranded == nil && (l.baseTerm != 0 || l.base == 0)
+}
+
 // End returns the log's last entry, counting those that are lost or stranded. The term is 0 if it is not known.
 func (l *Log) End() (index, term uint64) {
 	index = l.LastIndex() + uint64(len(l.stranded))
@@ -58,8 +63,7 @@ func (l *Log) Committed() (index, term uint64) {
 // any doubt, so the owner must note a loss in the meta before its next Submit.
 func (l *Log) Align(index, term uint64) (whole bool) {
 	known := l.anySlot(index).term
-	undamaged := !l.doubtful && l.stranded == nil && (l.baseTerm != 0 || l.base == 0)
-	if undamaged && index >= l.base && index <= l.LastIndex() && known == term {
+	if l.Intact() && index >= l.base && index <= l.LastIndex() && known == term {
 		return true
 	}
 	l.slots, l.stranded = append(l.slots, l.stranded...), nil

@@ -1,0 +1,130 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+)
+
+// In these a table and its index are restored from backups of different ages. Every machine restarts, so both get new leaders.
+
+func (x build) lost() bool { return x.shard().Report().Index.Lost }
+
+func (x build) expectLost(want bool) {
+	x.t.Helper()
+	x.Run(2 * time.Second)
+	x.expect(x.lost() == want, "lost is %v", x.lost())
+}
+
+func (s *scenario) openAll(ids []string) {
+	for i, id := range ids {
+		s.open(id, i).succeeds()
+	}
+}
+
+func TestNewWritesCannotHideThatAnIndexIsAheadOfItsTable(t *testing.T) {
+	s := begin(t)
+	x, ids := s.ready(openOrders()), s.neighbours("ann", 6)
+	restore := s.home("ann").BackUp()
+	s.home("ann").FailOver() // The lost changes and the new ones are of the same term.
+	s.Run(time.Second)
+	s.openAll(ids[:2])
+	s.Run(tick)
+
+	held := s.Hold(changes)
+	restore()
+	x.shard().FailOver()
+	s.openAll(ids[2:])
+	held.Release()
+	x.expectLost(true)
+	x.list().gets(api.Error_INDEX_NOT_READY)
+	x.rebuild().finish().list().shows(ids[2:]...)
+}
+
+func TestAnIndexThatIsOlderThanItsTableCatchesUp(t *testing.T) {
+	s := begin(t)
+	x, ids := s.ready(openOrders()), s.neighbours("ann", 4)
+	s.open(ids[0], 0).succeeds()
+	s.Run(tick)
+	restore := x.shard().BackUp()
+	for i, id := range ids[1:] {
+		s.home("ann").FailOver()
+		s.open(id, 1+i).succeeds()
+	}
+	restore()
+	x.expectLost(false)
+	x.list().shows(ids...)
+}
+
+func TestAPushThatOvertakesItsFetchsReplyNamesItsTimeline(t *testing.T) {
+	s := begin(t)
+	x := s.ready(openOrders())
+	s.open("ann", 1).succeeds()
+	replies := s.Hold(of(s.home("ann"), answered(fetch)))
+	s.home("ann").FailOver()
+	replies.Await()
+	s.open("ann", 2).succeeds()
+	s.Run(tick)
+	x.shard().FailOver()
+	replies.Release()
+	x.expectLost(false)
+}
+
+func TestAChunkFromALostFutureIsNoticed(t *testing.T) {
+	s := begin(t)
+	ids := s.neighbours("ann", 6)
+	held := s.Hold(changes)
+	x := s.define(openOrders())
+	x.Paused = true
+	x.becomes(api.Index_BUILDING)
+	s.Run(tick)
+	restore := s.home("ann").BackUp()
+	s.openAll(ids[:2])
+	x.Paused = false
+	x.becomes(api.Index_BUILDING)
+	s.Run(time.Second)
+
+	restore()
+	s.openAll(ids[2:])
+	held.Steal()
+	held.Release()
+	x.shard().FailOver()
+	x.expectLost(true)
+}
+
+func TestABuildThatHasLostChunksNeverBecomesReady(t *testing.T) {
+	for name, until := range map[string]steps{"some": sent(scanDone), "all": func(*shardtest.Step) bool { return false }} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, func(s *scenario) { s.baseOptions.ChunkRows = 1 })
+			s.openAll(s.neighbours("ann", 4))
+			chunks, last := s.Hold(sent(chunk)), s.Hold(of(s.home("ann"), until))
+			x := s.startBuild(openOrders())
+			s.Run(time.Second)
+			restore := x.shard().BackUp()
+			chunks.Release()
+			s.Run(time.Second)
+
+			restore()
+			last.Release()
+			x.expectLost(true)
+		})
+	}
+}
+
+func TestAClaimFromALostTermIsNoticed(t *testing.T) {
+	s := begin(t)
+	x := s.ready(unique("email"))
+	restore := s.home("ann").BackUp()
+	s.home("ann").FailOver()
+	s.home("ann").FailOver()
+	held := s.Hold(commits(s.home("ann")))
+	s.signUp("ann", "a@")
+	held.Await()
+
+	restore()
+	held.Release()
+	x.shard().FailOver()
+	x.expectLost(true)
+}

@@ -5,7 +5,8 @@ info:
   description: >
     A sharded record store with global secondary indexes. Any node takes any
     request. Numbers keep all their digits, and {"$bytes": "base64"} stands for
-    bytes. docs/api.md explains the rest.
+    bytes. Answers name their cluster in the header Ledgerline-Cluster, and a
+    request that names another there is refused. docs/api.md explains the rest.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://localhost:7101

@@ -7,10 +7,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
 
@@ -20,6 +22,7 @@ const (
 	httpWriteTimeout = 11 * time.Minute
 	maxStartHold     = 3 * time.Second
 	maxHeaderBytes   = 64 << 10
+	clusterHeader    = "Ledgerline-Cluster"
 )
 
 func (s *Server) newHTTPServer() *http.Server {
@@ -40,7 +43,7 @@ func (s *Server) newHTTPServer() *http.Server {
 	mux.Handle("/", s.guard(api.Grant_READ, pages))
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
-		Handler: s.dismissStrangers(s.holdAtStart(httpapi.Guard(mux, ownName))),
+		Handler: s.dismissStrangers(s.holdAtStart(s.nameCluster(httpapi.Guard(mux, ownName)))),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, ingress.Of(c.RemoteAddr()))
 		},
@@ -66,6 +69,29 @@ func (s *Server) dismissStrangers(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)
+	})
+}
+
+// nameCluster has every answer name this node's cluster, and refuses a request that names another. A founder that has
+// been reinstalled may have begun a second cluster at the old address. That has other API keys, so this comes before them.
+func (s *Server) nameCluster(next http.Handler) http.Handler {
+	var known atomic.Pointer[[]string] // A process's cluster never changes once it has one.
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		own := known.Load()
+		if cluster := s.Transport.Identity().Cluster; own == nil && cluster != 0 {
+			own = &[]string{api.ClusterName(cluster)}
+			known.Store(own)
+		}
+		if own != nil {
+			w.Header()[clusterHeader] = *own
+		}
+		wanted := r.Header.Get(clusterHeader)
+		if wanted == "" || own != nil && wanted == (*own)[0] {
+			next.ServeHTTP(w, r)
+			return
+		}
+		err := api.Errorf(api.Error_UNAVAILABLE, "this node is not in cluster %.16q: try another node or, if that cluster was replaced on purpose, start a new client", wanted)
+		httpapi.Refuse(w, limits.TurnAway(err, func() bool { return httpapi.MayRetry(r) }))
 	})
 }
 

@@ -69,7 +69,7 @@ func (n *node) tryFinding(ctx context.Context, listened time.Duration) (*wire.Ca
 	default:
 	}
 	decision, err := bootstrap.Decide(bootstrap.Evidence{
-		Self: n.transport.Identity(), JoinOnly: n.JoinOnly, Peers: peers, Caller: n.caller, Listened: listened,
+		Self: n.transport.Identity(), Dir: n.dataDir.Absolute(), JoinOnly: n.JoinOnly, Peers: peers, Caller: n.caller, Listened: listened,
 	}, bootstrap.ClusterID(time.Now(), rand.Uint64()))
 	switch {
 	case err != nil:

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/node/bootstrap"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // grown starts a cluster that had its first node for its only founder, and fills it.
@@ -76,6 +77,31 @@ func TestAFounderThatRemembersItsClusterBootstrapsNoOther(t *testing.T) {
 	restart(t, cluster, 1, 2)
 	awaitRejoin(t, founder)
 	check(t, c, "records", 20)
+}
+
+func TestAFounderThatWasWipedOnPurposeSaysHowToStartAfresh(t *testing.T) {
+	t.Parallel()
+	cluster, _ := grown(t, 2)
+	founder := cluster.Nodes()[0]
+	reply, err := http.Get("http://" + founder.HTTP + "/healthz")
+	must(t, err)
+	must(t, reply.Body.Close())
+	former := reply.Header.Get("Ledgerline-Cluster")
+	cluster.Kill(1)
+	wipe(t, cluster, 0)
+	restart(t, cluster, 0)
+	eventually(t, "the advice", func() bool { return strings.Contains(logOf(founder), "`ledgerline init "+founder.Dir+"`") })
+	must(t, datadir.Init(founder.Dir))
+	eventually(t, "a new cluster", func() bool { return answers(founder, "/readyz") == http.StatusOK })
+
+	// Whoever knew the former cluster is kept out of it, and nobody else.
+	table := "http://" + founder.HTTP + "/v1/tables/records"
+	if code, _ := request(http.DefaultClient, http.MethodPut, table, `{"key": ["id"]}`, "Ledgerline-Cluster", former); code != http.StatusServiceUnavailable {
+		t.Errorf("creating a table in cluster %q gives %d", former, code)
+	}
+	if code, text := request(http.DefaultClient, http.MethodPut, table, `{"key": ["id"]}`); code != http.StatusOK {
+		t.Errorf("creating a table gives %d: %s", code, text)
+	}
 }
 
 // bootstrapAgain has the sole founder's machine reinstalled while nobody can call it.

@@ -60,6 +60,14 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
+    def test_keeps_to_its_cluster(self) -> None:
+        self.assertRegex(self.db.cluster or "", "^[0-9a-f]{16}$")
+        with ledgerline.Client(ADDRESSES, cluster=self.db.cluster) as same:
+            same.table(self.name).put({"id": 1})
+        with ledgerline.Client(ADDRESSES, timeout=1, cluster="0123456789abcdef") as other:
+            self.assertRaises(ledgerline.Unavailable, other.table(self.name).put, {"id": 2})
+        self.assertEqual([row.record["id"] for row in self.table.scan()], [1])
+
     def test_values_come_back_exactly(self) -> None:
         record = {"id": 10**37 + 1, "total": Decimal("0.10000000000000000001"), "more": [b"\0\xff", {"é😀": None}, True]}
         written = self.table.put(record)

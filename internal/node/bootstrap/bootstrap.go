@@ -48,6 +48,8 @@ type Answer struct {
 // Evidence is all that a blank node knows.
 type Evidence struct {
 	Self *wire.Identity
+	// Dir is its data directory, for advice.
+	Dir string
 	// JoinOnly forbids it to bootstrap unless a founder has been initialized.
 	JoinOnly bool
 	// Peers are the founders' answers, its own among them if it is one.
@@ -81,12 +83,12 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 		return Decision{}, err
 	case initialized:
 	case e.JoinOnly:
-		return Decision{}, errors.New("no peer has a cluster, and this node may only join one; " +
-			"start the other members or, if the cluster is new, run `ledgerline init` on this machine")
+		return Decision{}, fmt.Errorf("no peer has a cluster, and this node may only join one; "+
+			"start the other members or, if the cluster is new, run `ledgerline init %s` on this machine", e.Dir)
 	case former >= 0:
 		return Decision{}, fmt.Errorf("the data directory of %s is empty, but has belonged to cluster %s; check that its volume is mounted, "+
-			"and start the other members; to begin a new cluster instead, run `ledgerline init` on this machine",
-			e.Peers[former].Node.Name, api.ClusterName(e.Peers[former].FormerCluster))
+			"and start the other members; to begin a new cluster instead, run `ledgerline init %s` on this machine",
+			e.Peers[former].Node.Name, api.ClusterName(e.Peers[former].FormerCluster), e.Dir)
 	case e.Listened < ListenTime:
 		return Decision{}, errors.New("listening for a cluster that this node belongs to")
 	}

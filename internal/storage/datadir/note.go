@@ -2,7 +2,9 @@ package datadir
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -34,13 +36,14 @@ func DefaultStateDir() string {
 
 // LeaveNote durably records in stateDir that the directory belongs to its cluster, unless that is there already.
 func (f *Dir) LeaveNote(stateDir string, outgrown bool) error {
-	next := note{Dir: f.absolute(), Cluster: f.Cluster, Outgrown: outgrown, Device: deviceOf(f.dir)}
+	next := note{Dir: f.Absolute(), Cluster: f.Cluster, Outgrown: outgrown, Device: deviceOf(f.dir)}
 	if f.readNote(stateDir) == next {
 		return nil
 	}
 	if err := os.MkdirAll(stateDir, 0o700); err != nil {
 		return err
 	}
+	sweepNotes(stateDir)
 	text, _ := json.Marshal(next) // It has only numbers and strings.
 	return (&Dir{dir: stateDir}).replace(f.noteName(), append(text, '\n'))
 }
@@ -56,18 +59,46 @@ func (f *Dir) FormerCluster(stateDir string) uint64 {
 	return 0
 }
 
-// readNote returns the zero note if there is none that can be read.
-func (f *Dir) readNote(stateDir string) (found note) {
-	text, _ := os.ReadFile(filepath.Join(stateDir, f.noteName()))
+// sweepNotes deletes the notes whose directories are gone, if FormerCluster would ignore them once those were made again.
+func sweepNotes(stateDir string) {
+	paths, _ := filepath.Glob(filepath.Join(stateDir, "*.json"))
+	for _, path := range paths {
+		found := readNoteAt(path)
+		if !filepath.IsAbs(found.Dir) || found.Outgrown || !missing(found.Dir) {
+			continue
+		}
+		above := filepath.Dir(found.Dir)
+		for missing(above) {
+			above = filepath.Dir(above)
+		}
+		if deviceOf(above) == found.Device {
+			_ = os.Remove(path) // One that stays does no harm.
+		}
+	}
+}
+
+func missing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (f *Dir) readNote(stateDir string) note {
+	return readNoteAt(filepath.Join(stateDir, f.noteName()))
+}
+
+// readNoteAt returns the zero note if there is none that can be read.
+func readNoteAt(path string) (found note) {
+	text, _ := os.ReadFile(path)
 	if json.Unmarshal(text, &found) != nil {
 		return note{}
 	}
 	return found
 }
 
-func (f *Dir) noteName() string { return fmt.Sprintf("%016x.json", xxhash.Sum64String(f.absolute())) }
+func (f *Dir) noteName() string { return fmt.Sprintf("%016x.json", xxhash.Sum64String(f.Absolute())) }
 
-func (f *Dir) absolute() string {
+// Absolute returns the directory's full path.
+func (f *Dir) Absolute() string {
 	abs, _ := filepath.Abs(f.dir) // It fails only without a working directory, and then so has Open.
 	return abs
 }

@@ -32,6 +32,10 @@ func TestANoteOutlastsItsDirectory(t *testing.T) {
 			dir.Close()
 
 			must(t, os.RemoveAll(path))
+			sweepNotes(state)
+			if left, _ := os.ReadDir(state); (len(left) > 0) != (c.want != 0) {
+				t.Errorf("a sweep leaves %v", left)
+			}
 			dir, err = Open(path, "n1")
 			must(t, err)
 			defer dir.Close()

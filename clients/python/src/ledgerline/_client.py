@@ -56,11 +56,17 @@ class Client:
         timeout: float = 5.0,
         tls: ssl.SSLContext | None = None,
         api_key: str | None = None,
+        cluster: str | None = None,
     ) -> None:
         if api_key and not tls:
             raise ValueError("an API key is sent only over TLS: pass tls=ssl.create_default_context(cafile=...)")
         self.timeout = timeout
-        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls, api_key)
+        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls, api_key, cluster)
+
+    @property
+    def cluster(self) -> str | None:
+        """The id of the only cluster that this client talks to. Unless given, it is that of the first table that answers."""
+        return self._transport.cluster
 
     def __enter__(self) -> Client:
         return self

@@ -20,6 +20,7 @@ _SHARE_OF_ONE_TRY = 1 / 3
 # A node gives up sooner than we do, so that its reason arrives in time.
 _SHARE_OF_THE_NODE = 0.8
 _MAX_IDLE_CONNECTIONS = 16
+_CLUSTER_HEADER = "Ledgerline-Cluster"
 
 # It has no state, so forked workers do not pause in step, and an application's seed is left alone.
 _random = random.SystemRandom()
@@ -38,7 +39,8 @@ def _close_all(idle: _Idle) -> None:
 class Transport:
     """A connection has one user at a time, and is idle only once its last reply has been read whole."""
 
-    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None, api_key: str | None) -> None:
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None, api_key: str | None, cluster: str | None) -> None:
+        self.cluster = cluster
         self._addresses = list(addresses)
         self._tls = tls
         self._headers = {"Content-Type": "application/json"}
@@ -86,8 +88,9 @@ class Transport:
         payload = _json.encode(body).encode() if body else None
         idle = self._idle.get()[address]
         connection = self._connect(address, idle, seconds)
+        headers = {**self._headers, _CLUSTER_HEADER: self.cluster} if self.cluster else self._headers
         try:
-            connection.request(method, url, payload, self._headers)
+            connection.request(method, url, payload, headers)
             response = connection.getresponse()
             reply = _json.decode(response.read())
             refusal = None if response.status == 200 else from_reply(reply["error"])
@@ -103,6 +106,8 @@ class Transport:
             connection.close()
         if refusal:
             raise refusal
+        if not self.cluster and path.startswith("tables/"):  # A cluster without tables may be a mistake, and give way.
+            self.cluster = response.getheader(_CLUSTER_HEADER)
         return reply
 
     def _connect(self, address: str, idle: deque[http.client.HTTPConnection], seconds: float) -> http.client.HTTPConnection:

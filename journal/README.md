@@ -46,6 +46,7 @@ machines, and each file says how far to trust its own.
 - [routing](routing.md): one router without I/O, which the simulation drives too, and a gateway in the process.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 - [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
+- [timelines](timelines.md): how an index notices that it and its table were restored to different moments.
 - [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.
 - [hostile-clients](hostile-clients.md): one rule for sharing a node, and what a stranger may cost.
 

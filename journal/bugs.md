@@ -57,7 +57,10 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A restored backup that included `/dev/shm` brought the marker back with the old log. Reads were stale, and writes were lost. | We took "in memory" for "in no backup". But the marker is a file. | It holds its file's change time, which no copy keeps. | `TestAMarkerThatWasRestoredSaysNothing` |
 | `give-up` on both sides of a partition left two clusters with one id, which both served after it had healed. | No test gave up a node that was running. | The catalog lists its eras and seeks out silent nodes. [One side gives way](restart-rule.md#a-second-attack). Until then their replicas do not talk: in a first version they did, and carried out both sides' give-ups. | `TestTwoSidesThatGaveEachOtherUpBecomeOneAgain`, `TestOnlyErasCrossAFork` |
 | A `give-up` on a node that was cut off changed nothing then, but stayed in force. Three of them left the catalog without a replica, on intact disks. | The same. | It is refused unless the catalog would have a majority afterwards. | `TestAWordThatCannotHelpIsRefused` |
-| After every machine was restored from a backup of its own, an index was ahead of its table. It skipped new writes, and lookups denied them. | At most one disk went back at a time. | An index shard that is ahead of a confirmed leader is rebuilt. It can miss that if writes overtake it first. | `TestAnIndexThatIsAheadOfItsTableIsRebuilt` |
+| After every machine was restored from a backup of its own, an index was ahead of its table. It skipped new writes, and lookups denied them. | At most one disk went back at a time. | [Timelines](timelines.md). A first fix compared only LSNs, which new writes could overtake. | `TestAnIndexThatIsAheadOfItsTableIsRebuilt`; planted `timeline-not-compared` |
+| Found by reading, for the same restores: a build kept chunks that its table had lost, or became ready without chunks that it had lost itself. | The same. | A fetch names where chunks were read, and a chunk shows the last receipt. | `TestAChunkFromALostFutureIsNoticed`, `TestABuildThatHasLostChunksNeverBecomesReady` |
+| A gap in the Raft log is found again at every start until its segment goes. So a repaired node whose process merely restarted needed both partners, or an operator if one was lost. No answer was wrong. | The simulation did find it, but its operator was then allowed to step in. A review of that change found the cause. | The marker vouches unless a replica's log lacks something now. The operator is as strict as before. | Planted `mended-gap-doubts-marker` |
+| HTTP and Python callers could not tell a reinstalled founder's second cluster from their own. | Only the Go client was tried against one. | The header `Ledgerline-Cluster`, which the Python client sends back. | `TestAFounderThatWasWipedOnPurposeSaysHowToStartAfresh`, `test_keeps_to_its_cluster` |
 | A wiped founder that nobody could reach let a client create a table in a second cluster. Several such founders also said `not_found`. | It was known, and argued to be inherent. | [A note outside the data directory](founding.md). Every cluster that was started unasked is provisional. | `TestAFounderThatRemembersItsClusterBootstrapsNoOther`, `TestANoteOutlastsItsDirectory` |
 | Two logs that lost their ends across a reboot passed for sound, and denied acknowledged writes. | The one test with two such logs kept the machines' markers. Schedules lose one disk at a time. | [The log's end is recorded](damage.md#the-raft-log) beside it. | `TestTwoLogsThatLoseTheirEndsAcrossAReboot`, `FuzzRecoveryOfManyLogs`; schedules that cut two logs |
 | A lost end that only the marker had shown was forgotten if the node crashed early in that start. Found by reading. | It shows only with a second damaged disk. | It becomes a gap in the log before the marker moves. | `TestALostEndIsReportedAtEveryStart` |

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -92,13 +93,16 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 // checkDeleted finds a replica that a start would make again, empty. It would then
 // answer a recovering replica as if it had never held anything, which seldom shows otherwise.
 func (p *process) checkDeleted(d *disk) {
+	hasLog := func(replica api.ReplicaID) bool {
+		return slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return api.ReplicaID(l.ID()) == replica })
+	}
 	// A gap can have taken a whole log only if no round of summaries follows it.
 	if logs := p.logs.Logs(); len(p.logs.Damage()) > 0 && (len(logs) <= 1 || slices.ContainsFunc(logs[1:], (*raftlog.Log).Doubtful)) {
-		clear(d.used)
+		maps.DeleteFunc(d.used, func(replica api.ReplicaID, _ bool) bool { return !hasLog(replica) })
 	}
 	for _, s := range d.view.Shards {
 		for _, m := range s.Members {
-			if d.used[m.Replica] && !slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool { return api.ReplicaID(l.ID()) == m.Replica }) {
+			if d.used[m.Replica] && !hasLog(m.Replica) {
 				p.fail("%s has deleted its replica of shard %d, which its saved catalog still lists", p.machine, s.Id)
 			}
 		}

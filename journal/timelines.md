@@ -1,0 +1,30 @@
+# An index and its table, restored to different moments
+
+**The problem.** When every machine is restored from a backup of its own, each shard goes on from the latest of its three copies. An index shard can then have
+changes that its source has lost. The source gives the same LSNs to new changes, and the index skips them. Someone attacking from outside found it.
+This was settled by argument and tests, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Rebuild if the checkpoint is beyond the source's last LSN | Our first fix. It misses once new writes have overtaken the lost ones. |
+| Name the term of each checkpoint, as Raft does | Terms are set back too, so the lost changes and the new ones can share one. |
+| Let LSNs jump by the wall clock in each term | It would keep old tokens and versions apart as well, but writes may not lean on clocks. |
+| Rebuild every index after all machines have rebooted | A power cut looks the same, and would cost every index. |
+| **A random id for each leader's changes** (chosen) | PostgreSQL calls a branch of history after a restore a timeline. We cannot tell a restore from an election, so every leader begins one. |
+
+**What it costs.** The id rides on a leader's first commits, so an election logs nothing more, and a leader that writes nothing leaves no timeline. A fetch has nine bytes more.
+A push names a timeline only when it crosses into one. The last 256 are under a key of their own, which is written once in a term. They replace the list of LSNs that a new era had skipped.
+
+**What we had overlooked.** A checkpoint is not all that an index shard has of a source.
+- A backfill's chunk may be ahead of the checkpoint. So fetches name where such chunks were read.
+- Claims and the resolved watermark may be from a term that the source has lost, though no change was. The source's claims would be refused until it had held as many elections.
+- We took an index that is *older* than its table for harmless. During a build it is not, since the scan never repeats a chunk that was acknowledged. Hence the receipts.
+
+**What remains.** All of this is beyond the promises, which allow one old disk to a shard.
+- Until its first fetch is answered, an index shard goes by what it has. It trusts no row and reports no lag, but it may lack a row that a token names, deny a login, or grant a value that is taken.
+  To wait for every source after each election would close that, and would let one dead source stop every sign-up.
+- A token of a lost write is `invalid` until its LSN is used again, and then stands for the new write. The same goes for a version in `if_version`.
+- A catalog that is restored to another moment than its shards is not dealt with.
+
+**Tests.** Some of the simulation's schedules end with such a restore, under load, and hold fetches back for up to 8 s. The history has been judged by then, so all that is asked
+is that every index comes to have just its table's entries. With that drawn in every schedule, 1,300 schedules had 793 restores and no failure.

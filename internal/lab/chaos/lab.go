@@ -80,8 +80,8 @@ func (lab *Lab) flags(i int) []string {
 		logRetain = "2MiB" // Segments are dropped, the engine is flushed often, and a node that was away needs snapshots.
 	}
 	tableSize := "8KiB" // A snapshot has many tables.
-	if lab.cfg.Workload.Seed%4 == 2 {
-		tableSize = "0"
+	if lab.cfg.Workload.Seed%8 == 6 {
+		tableSize = "0" // The default, as in production.
 	}
 	return append([]string{
 		"--log-retain", logRetain, "--snapshot-table-size", tableSize,

@@ -19,6 +19,9 @@ one search running out. No search took even 0.3 s. Half of the time went to page
 every row that its value had ever had.
 
 **Where the tests themselves were wrong.**
+- The simulation records each try on its own, and took a `duplicate` for stale. A retry had run out of time while its refusal was being logged.
+  Nothing was in doubt, so the call's next try was not marked as a retry, and it got that refusal after the value had been freed. The answer
+  was true during the call. A logged refusal now dates from the write's first retry, and any other still from its own try.
 - The load never asked for a value's oldest rows without a bound, so it missed a bug in the ascending heads that a unit test found. It does now.
 - Scans had a share of their own in the rule that enough must succeed, and a 25 s run failed on 0 of 1. The share now applies from
   ten scans on, and the audit must still complete one for each table.

@@ -109,6 +109,7 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 	}
 	if write := t.request.GetWrite(); write != nil {
 		write.Retry = t.Retry
+		c.noteSent(write)
 	}
 	latency, hasty := c.latency, c.timeout == 0
 	if hasty {
@@ -185,7 +186,11 @@ func (k *call) note(t *try, reply *wire.Reply, err error) {
 		return
 	}
 	t.call.Done = k.client.now
-	op := k.record(t.call, t.request, reply, err)
+	span := t.call
+	if write := t.request.GetWrite(); write != nil && asRefusal(err).GetLogged() {
+		span.Sent = k.client.loggedSince(write, span.Sent)
+	}
+	op := k.record(span, t.request, reply, err)
 	k.ops = append(k.ops, op)
 	if !t.withdrawn {
 		k.client.lastTry = op

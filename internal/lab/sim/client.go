@@ -34,6 +34,8 @@ type client struct {
 	lastTry *history.Op
 	// retried holds the request ids under which it has made a retry.
 	retried map[string]bool
+	// firstRetry holds when each write was first sent as a retry, whatever became of that try.
+	firstRetry map[writeID]time.Duration
 
 	router *router.Router
 	tickAt time.Duration
@@ -41,7 +43,7 @@ type client struct {
 }
 
 func (w *world) newClient(name string) *client {
-	return &client{world: w, name: name, retried: map[string]bool{}, called: map[api.ShardID]bool{}}
+	return &client{world: w, name: name, retried: map[string]bool{}, firstRetry: map[writeID]time.Duration{}, called: map[api.ShardID]bool{}}
 }
 
 func asRefusal(err error) (refusal *api.Error) {

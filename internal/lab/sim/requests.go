@@ -26,6 +26,32 @@ func (l *workload) requestID() []byte {
 
 func (l *workload) ownID() []byte { return fmt.Append(nil, l.stamps) }
 
+// writeID is the same for the tries of one write.
+type writeID struct {
+	request     string
+	fingerprint uint64
+}
+
+func idOf(req *api.WriteRequest) writeID {
+	return writeID{string(req.RequestId), schema.Fingerprint(req)}
+}
+
+func (c *client) noteSent(try *api.WriteRequest) {
+	if _, known := c.firstRetry[idOf(try)]; try.Retry && !known {
+		c.firstRetry[idOf(try)] = c.now
+	}
+}
+
+// loggedSince returns the earliest time at which a logged refusal can have been decided. Only a retry has its refusal
+// logged, but that may happen though it is itself redirected or runs out of time. Every later try then gets that refusal,
+// also one that is not marked as a retry because nothing is in doubt.
+func (c *client) loggedSince(try *api.WriteRequest, sent time.Duration) time.Duration {
+	if first, known := c.firstRetry[idOf(try)]; known {
+		return min(first, sent)
+	}
+	return sent
+}
+
 // recordTry records one try of a write. It is hopeless if the shard no longer knows enough to answer it.
 func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.WriteReply, err error) (op *history.Op, hopeless bool) {
 	if req.Retry {

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/checker"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+// A retry's refusal is logged, the value is freed, and then a try that is not marked as a retry gets that refusal.
+func TestALoggedRefusalDatesFromTheFirstRetry(t *testing.T) {
+	w := plainWorld(t, 1)
+	load := newWorkload(w)
+	load.createTables()
+	w.settle("at the start")
+	c := w.newClient("c")
+	c.timeout = time.Second
+	write := func(req *api.WriteRequest, retry bool, want history.Failure) *history.Op {
+		t.Helper()
+		req.Retry = retry
+		done := false
+		c.write(req, func(*api.WriteReply) { done = true })
+		w.await("the write", func() bool { return done })
+		w.sleep(100 * time.Millisecond)
+		if c.lastTry.Failure != want {
+			t.Fatalf("got %+v, want %q", c.lastTry, want)
+		}
+		return c.lastTry
+	}
+	signUp := func(id int64) *api.WriteRequest {
+		return load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, fields{"email": "e"})
+	}
+	write(signUp(1), false, "")
+	rival := signUp(2)
+	first := write(rival, false, history.Duplicate)
+	retry := write(rival, true, history.Duplicate)
+	freed := write(load.newWrite(api.WriteRequest_DELETE, users, fields{"id": int64(1)}, nil), false, "")
+	late := write(rival, false, history.Duplicate)
+
+	if late.Sent != retry.Sent || retry.Sent <= first.Done {
+		t.Errorf("the refusal dates from %v, the retry from %v, and the first try ended at %v", late.Sent, retry.Sent, first.Done)
+	}
+	if err := checker.History(&w.history, checker.Options{}).Err(); err != nil {
+		t.Errorf("a false alarm: %v", err)
+	}
+	late.Sent = freed.Done + 1
+	if checker.History(&w.history, checker.Options{}).Err() == nil {
+		t.Error("a refusal passes though the value was free from the first retry on")
+	}
+}

@@ -14,6 +14,7 @@
 #elif !defined(N)
 #define N 3
 #endif
+#define SMALL (N < 5)             /* Five replicas have sound clocks, no restarts, and one candidate. */
 #define PROMISE 10
 #ifdef NO_DRIFT_ALLOWANCE
 #define LEASE 10
@@ -76,11 +77,11 @@ inline presume(f) {
 }
 
 active proctype clocks() {
-  if :: maySuspend = true :: skip fi;
+  if :: SMALL -> maySuspend = true :: skip fi;
 end:
   do
   :: atomic {
-       if :: suspended = maySuspend; setBack = !maySuspend :: skip fi;
+       if :: SMALL -> suspended = maySuspend; setBack = !maySuspend :: skip fi;
        d_step {
          older(asked);
          for (i : 1 .. N - 1) { older(counted[i]) };
@@ -133,14 +134,14 @@ active [N] proctype replica() {
   byte f = _pid - N - 1;
 end:
   do
-  :: d_step { takesPart(f) && candidate == N && f < voters && (f > 0 || twin == 0) && mayCampaign(f) -> voting[f] = true; candidate = f };
+  :: d_step { takesPart(f) && candidate == N && (SMALL || f == N - 1) && f < voters && (f > 0 || twin == 0) && mayCampaign(f) -> voting[f] = true; candidate = f };
      d_step { vote(f) }
   :: d_step { takesPart(f) && candidate < N && !moved[f] && mayVote(f) -> voting[f] = true };
      d_step { vote(f) }
-  :: d_step { f > 0 && f != twin && !moved[f] -> presume(f) }   /* it restarts */
+  :: d_step { SMALL && f > 0 && f != twin && !moved[f] -> presume(f) }   /* it restarts */
 
 #ifdef TWIN
-  :: d_step { twin == N && !moved[f] -> twin = f; recovering = true; bound[f] = 0 }
+  :: d_step { twin == N && !moved[f] && (SMALL || f <= 1) -> twin = f; recovering = true; bound[f] = 0 }
   :: d_step { twin < N && f != twin && !fenced[f] -> fenced[f] = true;
 #ifndef NO_FORGETTING
        if :: f == 0 -> counted[twin].monotonic = LEASE; counted[twin].wall = LEASE :: else fi

@@ -5,7 +5,7 @@
 An index shard was one package of 3,008 lines. Its ingest, its scans and its scatter-gather each embedded the leader, which embedded
 the replicated state, so any of them could change anything. Only a leader could make a page, and nothing said what a page needed of it.
 
-It needs four things, which are now `query.View`: a wait for tokens, a scan that says which rows are trusted, a lag, and a hint of
+It needs four things, which are now `query.Entries`: a wait for tokens, a scan that says which rows are trusted, a lag, and a hint of
 when to coalesce. The state can be changed only through `state.Machine`, which no other part is given.
 
 A follower can offer the scan at once: it trusts no row, so each is checked at its base shard (P4). Tokens (P3) and lag (P5) are harder.

@@ -39,18 +39,18 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	files := reread.New(n.space.FS(), readPatience)
+	files := reread.New(n.diskSpace.FS(), readPatience)
 	retain := cmp.Or(n.LogRetainBytes, memory.Log(n.MemoryBytes))
 	logs, err := raftlog.Open(raftlog.Config{
 		FS: files, Dir: n.dataDir.LogDir(), Owner: uint32(n.dataDir.Store),
-		RetainBytes: retain, Shorten: n.space.ShortensLog, MustExist: !n.dataDir.Blank(),
+		RetainBytes: retain, Shorten: n.diskSpace.ShortensLog, MustExist: !n.dataDir.Blank(),
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	engine, err := pebblekv.Open(pebblekv.Config{
-		FS: files, Disk: n.space, Dir: n.dataDir.DataDir(), DamagedDir: n.dataDir.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
+		FS: files, Disk: n.diskSpace, Dir: n.dataDir.DataDir(), DamagedDir: n.dataDir.DamagedDir(), FillTableBytes: n.SnapshotTableBytes,
 		MemoryBytes: memory.Engine(n.MemoryBytes), Log: n.Log, Fatal: n.Fatal,
 	})
 	if err != nil {
@@ -101,14 +101,14 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 	var h *host.Host
 	h = host.New(host.Config{
 		Address: self.Node.Address, Marker: n.marker, Superseded: func(by string) { end(superseded{self, by, n.dialer}) },
-		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.space.Disk,
+		Node: self.Node.Id, Run: self.Run, View: view, Lanes: n.Lanes, Logs: logs, Engine: engine, Cold: disk.Cold, Disk: n.diskSpace.Disk,
 		Damage: slices.Concat(n.dataDir.Damage, engine.Damage()), AcceptLoss: n.AcceptLoss,
 		Open: n.openShard, Network: n.transport, Silence: n.Silence, ShedAfter: n.ShedAfter, Log: n.Log, Fatal: n.Fatal,
 		Checks: consistency.Options{Interval: n.CheckInterval}, Memory: n.server.Memory,
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
-				Answered: n.catalogAnswers.Store, TooOld: end, Disk: n.space.Disk,
+				Answered: n.catalogAnswers.Store, TooOld: end, Disk: n.diskSpace.Disk,
 				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes, Damage: h.Damage,
 			})
 		},
@@ -136,7 +136,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		return nil
 	})
 	g.Go(func() error {
-		n.space.Run(ctx, engine.CompactionRoom)
+		n.diskSpace.Run(ctx, engine.CompactionRoom)
 		return nil
 	})
 	g.Go(func() error {
@@ -214,7 +214,7 @@ func (n *node) saveView(whole *api.Delta) {
 	n.countReplicas(whole)
 	err := n.dataDir.SaveView(whole)
 	if errors.Is(err, syscall.ENOSPC) {
-		n.space.DropBallast()
+		n.diskSpace.DropBallast()
 		err = n.dataDir.SaveView(whole)
 	}
 	if err != nil {

@@ -42,7 +42,7 @@ type node struct {
 	Config
 	dataDir   *datadir.Dir
 	marker    *marker.Marker
-	space     *diskspace.Monitor
+	diskSpace *diskspace.Monitor
 	dialer    *transport.Dialer
 	transport *transport.Transport
 	server    *frontend.Server
@@ -76,17 +76,17 @@ func Run(ctx context.Context, cfg Config) error {
 
 func runStore(ctx context.Context, cfg Config) error {
 	// This comes first, to make room on a disk that has none.
-	space := diskspace.Open(diskspace.Config{FS: cfg.FS, Dir: cfg.Dir, ReserveBytes: cfg.DiskReserveBytes, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log})
-	f, err := datadir.Open(cfg.Dir, cfg.Name)
+	diskSpace := diskspace.Open(diskspace.Config{FS: cfg.FS, Dir: cfg.Dir, ReserveBytes: cfg.DiskReserveBytes, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log})
+	dir, err := datadir.Open(cfg.Dir, cfg.Name)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	mark, release := openMarker(cfg, f)
+	defer dir.Close()
+	mark, release := openMarker(cfg, dir)
 	defer release()
-	err = (&node{Config: cfg, dataDir: f, marker: mark, space: space}).run(ctx)
+	err = (&node{Config: cfg, dataDir: dir, marker: mark, diskSpace: diskSpace}).run(ctx)
 	if errors.Is(err, errReplaced) {
-		aside, err := f.Retire()
+		aside, err := dir.Retire()
 		if err != nil {
 			return err
 		}
@@ -96,14 +96,14 @@ func runStore(ctx context.Context, cfg Config) error {
 }
 
 // openMarker falls back on a marker that lasts only as long as the process.
-func openMarker(cfg Config, f *datadir.Dir) (mark *marker.Marker, release func()) {
+func openMarker(cfg Config, dir *datadir.Dir) (mark *marker.Marker, release func()) {
 	mark, release, err := marker.Open(cfg.RunDir, cfg.Dir)
 	if err != nil {
 		cfg.Log.Warn("there is no marker in memory, so after each restart this node will need to hear from its peers; see --run-dir", "reason", err)
 		mark, release = &marker.Marker{}, func() {}
 	}
-	if f.Created {
-		mark.Begin(f.Store, 0)
+	if dir.Created {
+		mark.Begin(dir.Store, 0)
 	}
 	return mark, release
 }

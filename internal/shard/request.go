@@ -29,8 +29,8 @@ type Request struct {
 	Leadership   *wire.Leadership
 	// Leader is the node that led when a follower took the request. The reply names it.
 	Leader api.NodeID
-	// NoLease keeps its barrier from leaning on clocks, although its operation may.
-	NoLease bool
+	// NoLeaderLease keeps its barrier from leaning on clocks, although its operation may.
+	NoLeaderLease bool
 	// Proposed must be set once the request may yet take effect. From then on
 	// the host says OUTCOME_UNKNOWN instead of "nothing was written".
 	Proposed bool

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// LeaseTime is how long the lease in a Feed lasts, from when its Fetch was sent.
-const LeaseTime = 2 * time.Second
+// SourceLeaseTime is how long the lease in a Feed lasts, from when its Fetch was sent.
+const SourceLeaseTime = 2 * time.Second
 
 // Message is any generated message.
 type Message interface {

@@ -200,7 +200,7 @@ func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duratio
 			e.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", e.id, marked, term, to)
 		}
 		if feed := reply.GetFeed(); feed.GetLease() {
-			e.truth.granted = append(e.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.LeaseTime})
+			e.truth.granted = append(e.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.SourceLeaseTime})
 		}
 		done(reply)
 	})

@@ -153,19 +153,19 @@ func New(cfg Config) *Host {
 		cfg.Log.Error("the disk is damaged; the node repairs itself", "found", err)
 		h.counters.Damage.Add(1)
 	}
-	h.recover()
+	h.loadReplicas()
 	h.control.lane.Post(h.control.start)
 	return h
 }
 
-func (h *Host) recover() {
+func (h *Host) loadReplicas() {
 	var logs []*raftlog.Log
 	for _, log := range h.cfg.Logs.Logs() {
 		if log.ID() != nodeLog {
 			logs = append(logs, log)
 		}
 	}
-	replica.Recover(logs, h.cfg.View, func(shard api.ShardID) *replica.Set { return h.workerOf(shard).replicas })
+	replica.Load(logs, h.cfg.View, func(shard api.ShardID) *replica.Set { return h.workerOf(shard).replicas })
 	for _, w := range h.workers {
 		w.status.Store(&status{damaged: w.replicas.Damaged()})
 	}

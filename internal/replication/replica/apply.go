@@ -50,7 +50,7 @@ func (r *replica) apply(m *raftpb.Message) {
 		r.after(r.set.Lane.Jitter(saveAfter), r.save)
 	}
 	if r.space.Pending() >= saveBytes {
-		r.commit()
+		r.commitToEngine()
 	}
 	if r.term != nil {
 		r.term.advanced()
@@ -89,12 +89,12 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 func (r *replica) save() {
 	if r.unsaved {
 		r.unsaved = false
-		r.commit()
+		r.commitToEngine()
 	}
 }
 
-// commit puts the machine's writes, its state and the applied position into the engine, atomically.
-func (r *replica) commit() {
+// commitToEngine stores the machine's writes, its state and the applied position, atomically and without a sync.
+func (r *replica) commitToEngine() {
 	r.applied.State = r.machine.State()
 	r.space.Set(appliedKey, wire.Encode(r.applied))
 	r.applied.State = nil

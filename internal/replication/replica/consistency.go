@@ -51,7 +51,7 @@ func (r *replica) beginHashing(span *wire.CheckSpan) {
 	if failpoint.SkipAt("intact-state", uint32(r.shard)) {
 		r.space.Set([]byte("\xffstray"), []byte{1})
 	}
-	r.commit()
+	r.commitToEngine()
 	r.hasher.Begin(span, r.applied.Index, r.space.Snapshot(), r.machine, func(sum *wire.Checksum) {
 		sum.From = r.id
 		r.sendChecksum(r.nodeOf(r.leader), sum)

@@ -20,7 +20,7 @@
 //	follow.go    reads on a follower
 //	serve.go     requests, their deadlines, and who answers them
 //	prefetch.go  keeping reads that go to the disk off the lane
-//	recover.go   pairing the logs and the states that a start finds
+//	load.go      pairing the logs and the states that a start finds
 //	damage.go    what a replica does about entries or state that its disk has lost
 //	lastcopy.go  the same, for a shard that has no other replica
 //	rebuild.go   giving up a state that cannot be trusted

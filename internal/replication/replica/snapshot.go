@@ -33,7 +33,7 @@ func (s *Set) NeedsLog(segment uint64) (needed bool) {
 
 func (t *term) sendSnapshot(to api.ReplicaID) {
 	r := t.r
-	r.commit()
+	r.commitToEngine()
 	t.snapshots.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
 }
 

@@ -18,7 +18,7 @@ type leader struct {
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
 	// The attempts that are still placing intents, oldest first.
-	live         []*write
+	undecided    []*write
 	lastSequence uint64
 
 	feeds  map[api.ShardID]*feed             // by index shard

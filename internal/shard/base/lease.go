@@ -18,7 +18,7 @@ import (
 
 const (
 	// leaseWait leaves the index shard's clock a quarter of slack.
-	leaseWait = wire.LeaseTime * 5 / 4
+	leaseWait = wire.SourceLeaseTime * 5 / 4
 	// A mark has failed if it takes this long, which outlasts an election.
 	markTimeout = 500 * time.Millisecond
 	markRetry   = 20 * time.Millisecond
@@ -69,9 +69,9 @@ func (w *write) noteRemoval(f *feed, term api.Term) {
 	w.removals = append(w.removals, r)
 }
 
-// marked reports whether a build's shards may hold leases. None is granted
+// usesMarks reports whether a build's shards may hold leases. None is granted
 // before READY is logged, and no commit straddles that.
-func (b *build) marked() bool {
+func (b *build) usesMarks() bool {
 	return b.State != api.Index_BUILDING && !b.Definition.CheckOnRead
 }
 
@@ -79,7 +79,7 @@ func (b *build) marked() bool {
 // either way, so that the unmarked attempts drain and the next fetch gets one.
 func (l *leader) grant(b *build, f *feed, term api.Term, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
-	if !b.marked() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
+	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
 		return false
 	}
 	f.hearOf(term)
@@ -95,7 +95,7 @@ func (l *leader) grant(b *build, f *feed, term api.Term, now time.Duration) bool
 // lets duplicates in, so the catalog orders it only once all its shards have logged their fences.
 func (l *leader) leasesOutlive(table *api.Table) bool {
 	for _, b := range l.builds {
-		if table.Dropping || !b.marked() || b.Definition.Unique || kept(topology.Build(table, b.Build)) {
+		if table.Dropping || !b.usesMarks() || b.Definition.Unique || kept(topology.Build(table, b.Build)) {
 			continue
 		}
 		for _, r := range b.Ranges {

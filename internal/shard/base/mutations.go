@@ -25,7 +25,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	// An entry that carries its record is outdated by any write, if only in its version.
 	carried := b.Definition.Unique && len(before.Fields) > 0
 	mark := func(m *wire.Mutation) {
-		if b.marked() {
+		if b.usesMarks() {
 			w.leaves = append(w.leaves, leaving{m, l.feedOf(b, m.Shard)})
 		}
 	}

@@ -127,7 +127,7 @@ func (l *leader) begin(w *write) bool {
 
 	l.lastSequence++
 	w.commit.Attempt = &wire.Attempt{Term: l.term.Number(), Sequence: l.lastSequence}
-	l.live = append(l.live, w)
+	l.undecided = append(l.undecided, w)
 	switch {
 	case refusal != nil:
 		l.abort(w, refusal)
@@ -266,10 +266,10 @@ func (l *leader) decide(w *write) {
 	c := w.commit
 	invariant.Check(c.Refusal != nil || len(w.claims) == 0 && len(w.removals) == len(w.leaves), "a write commits only after all its intents have been placed")
 	invariant.Check(!c.Attempt.Before(l.state.Resolved), "the resolved watermark never passes an attempt that is under way")
-	l.live = slices.DeleteFunc(l.live, func(other *write) bool { return other == w })
+	l.undecided = slices.DeleteFunc(l.undecided, func(other *write) bool { return other == w })
 	c.Resolved = l.lastSequence + 1
-	if len(l.live) > 0 {
-		c.Resolved = l.live[0].commit.Attempt.Sequence
+	if len(l.undecided) > 0 {
+		c.Resolved = l.undecided[0].commit.Attempt.Sequence
 	}
 	w.req.Proposed = w.req.Proposed || c.Op != wire.Commit_ABORT
 	l.propose(&wire.BaseCommand{Commit: c}, func(result any) { l.decided(w, result) })

@@ -36,8 +36,8 @@ func (f follower) Read(req *shard.Request) bool {
 	return req.GetQuery() != nil && f.queries.TryServe(req, req.GetQuery())
 }
 
-// followerView is a follower's query.View.
-type followerView struct {
+// followerEntries is a follower's query.Entries.
+type followerEntries struct {
 	state *state.State
 	env   shard.Replica
 	// flushed is the latest flush that this replica is known to have applied.
@@ -49,12 +49,12 @@ type flushed struct {
 	leaderLag freshness.Lag
 }
 
-func newFollowerView(s *state.State, env shard.Replica) *followerView {
-	return &followerView{state: s, env: env, flushed: flushed{freshness.Never, freshness.Unknown}}
+func newFollowerEntries(s *state.State, env shard.Replica) *followerEntries {
+	return &followerEntries{state: s, env: env, flushed: flushed{freshness.Never, freshness.Unknown}}
 }
 
 // Await needs its barrier even if it needs no flush, to know of every spread, and whether the build has been retired.
-func (v *followerView) Await(req *shard.Request, positions []token.Position, read func()) {
+func (v *followerEntries) Await(req *shard.Request, positions []token.Position, read func()) {
 	now := freshness.Now(v.env)
 	reached := !slices.ContainsFunc(positions, v.lacks)
 	if reached && v.flushed.leaderLag != freshness.Unknown && v.flushed.askedAt.Age(now) < freshness.Lag(reuseFlushFor) {
@@ -88,29 +88,29 @@ func (v *followerView) Await(req *shard.Request, positions []token.Position, rea
 	})
 }
 
-func (v *followerView) lacks(at token.Position) bool {
+func (v *followerEntries) lacks(at token.Position) bool {
 	source, _ := v.state.Source(at.Shard)
 	return v.state.Checkpoint(source) < at.LSN
 }
 
-func (v *followerView) noteFlushed(f flushed) {
+func (v *followerEntries) noteFlushed(f flushed) {
 	if f.askedAt.Monotonic >= v.flushed.askedAt.Monotonic {
 		v.flushed = f
 	}
 }
 
-func (v *followerView) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
+func (v *followerEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
 	v.state.Scan(lo, hi, p.Descending, func(e state.Entry) bool { return visit(e, false) })
 }
 
-func (v *followerView) Trusts(state.Entry) bool { return false }
+func (v *followerEntries) Trusts(state.Entry) bool { return false }
 
-func (v *followerView) Lag() freshness.Lag {
+func (v *followerEntries) Lag() freshness.Lag {
 	return v.flushed.leaderLag.Plus(v.flushed.askedAt.Age(freshness.Now(v.env)))
 }
 
 // Expensive always holds, since every row is checked.
-func (v *followerView) Expensive() bool { return true }
+func (v *followerEntries) Expensive() bool { return true }
 
 // flushForFollower is the leader's side.
 func (l *leader) flushForFollower(req *shard.Request, ask *wire.Flush) {

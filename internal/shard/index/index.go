@@ -75,7 +75,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 
 func (m *machine) Read(env shard.Replica) shard.Reader {
 	s := m.replicated.State
-	queries := query.NewFollower(s, env, newFollowerView(s, env), m.options.forQueries())
+	queries := query.NewFollower(s, env, newFollowerEntries(s, env), m.options.forQueries())
 	m.replicated.OnFeed = queries.NoteVisible
 	return follower{queries}
 }

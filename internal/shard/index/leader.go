@@ -61,8 +61,8 @@ func (l *leader) start() {
 	l.ingest = ingest.New(l.state, l.term, l.log, l, ingest.Options{MaxChangesPerSecond: o.MaxChangesPerSecond, CacheBytes: o.CacheBytes})
 	l.claims = unique.NewClaims(l.state, l.term, l.log, l.ingest)
 	l.hotspots = hotspot.New(l.state, l.term, l.log, l.ingest, hotspot.Options{HotRate: o.HotRate, HotReads: o.HotReads})
-	view := &leaderView{ingest: l.ingest, term: l.term, holdUntil: l.term.Now() + firstAnswersWait}
-	l.queries = query.NewLeader(l.state, l.term, view, l.hotspots, o.forQueries())
+	entries := &leaderEntries{ingest: l.ingest, term: l.term, holdUntil: l.term.Now() + firstAnswersWait}
+	l.queries = query.NewLeader(l.state, l.term, entries, l.hotspots, o.forQueries())
 	for _, req := range l.early {
 		l.Serve(req)
 	}
@@ -83,7 +83,7 @@ func (l *leader) Serve(req *shard.Request) {
 		l.early = append(l.early, req)
 		return
 	}
-	req.NoLease = l.state.Index.Definition.CheckOnRead
+	req.NoLeaderLease = l.state.Index.Definition.CheckOnRead
 	switch op := req.Op.(type) {
 	case *wire.Request_Query:
 		l.queries.Serve(req, op.Query)
@@ -208,8 +208,8 @@ func (l *leader) retireIfLeaving() {
 	}
 }
 
-// leaderView is a leader's query.View. It has the changes that are not yet logged, and trusts rows under its leases.
-type leaderView struct {
+// leaderEntries is a leader's query.Entries. It has the changes that are not yet logged, and trusts rows under its leases.
+type leaderEntries struct {
 	ingest    *ingest.Ingester
 	term      shard.Term
 	holdUntil time.Duration // see firstAnswersWait
@@ -219,7 +219,7 @@ type leaderView struct {
 // Await lets the page be read, and its rows be checked, while its barrier is under way. That is sound because
 // a writer relies on a mark only after this leader's barrier, and on a spread only after this leader has applied it.
 // If the page's barrier passes, no later leader had done either when the query came, so the page lacked none.
-func (v *leaderView) Await(req *shard.Request, positions []token.Position, read func()) {
+func (v *leaderEntries) Await(req *shard.Request, positions []token.Position, read func()) {
 	if v.term.Now() < v.holdUntil && v.Lag() == freshness.Unknown {
 		v.term.After(time.Millisecond, func() { v.Await(req, positions, read) })
 		return
@@ -229,12 +229,12 @@ func (v *leaderView) Await(req *shard.Request, positions []token.Position, read 
 	v.ingest.Await(req, positions, read)
 }
 
-func (v *leaderView) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
+func (v *leaderEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
 	v.ingest.Scan(p, lo, hi, visit)
 }
 
-func (v *leaderView) Trusts(e state.Entry) bool { return v.ingest.Trusts(e) }
+func (v *leaderEntries) Trusts(e state.Entry) bool { return v.ingest.Trusts(e) }
 
-func (v *leaderView) Lag() freshness.Lag { return v.ingest.Lag() }
+func (v *leaderEntries) Lag() freshness.Lag { return v.ingest.Lag() }
 
-func (v *leaderView) Expensive() bool { return v.atBarrier >= coalesceAtPages }
+func (v *leaderEntries) Expensive() bool { return v.atBarrier >= coalesceAtPages }

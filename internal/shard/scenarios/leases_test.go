@@ -59,7 +59,7 @@ func TestARowThatCannotBeCheckedFailsTheQuery(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	s.home("ann").Crash()
 	orders.list().succeedsAtOnce().shows("ann", "bob") // The lease outlasts a failover.
-	s.Run(wire.LeaseTime)
+	s.Run(wire.SourceLeaseTime)
 	orders.list().gets(api.Error_UNAVAILABLE)
 }
 
@@ -101,7 +101,7 @@ func TestWhenMarksFailWritesWaitOutTheLeaseAndOnlyThatPairFallsBack(t *testing.T
 	s.open(other, 3).succeedsAtOnce()
 	marks := s.Hold(of(s.home("ann"), sent(intent)))
 	s.Hold(sent(push))
-	s.closeOrder("ann").waits(wire.LeaseTime).succeeds()
+	s.closeOrder("ann").waits(wire.SourceLeaseTime).succeeds()
 	s.expect(orders.checks("bob", other) == 1, "exactly Ann's shard must be asked")
 	s.closeOrder(other).succeedsAtOnce()
 	orders.list().shows("bob")
@@ -129,7 +129,7 @@ func TestANewBaseLeaderHonoursItsPredecessorsLease(t *testing.T) {
 	s.Hold(changes)
 	s.Hold(sent(intent))
 	s.home("ann").FailOver()
-	s.closeOrder("ann").waits(wire.LeaseTime).succeeds()
+	s.closeOrder("ann").waits(wire.SourceLeaseTime).succeeds()
 	orders.list().shows("bob")
 }
 
@@ -140,7 +140,7 @@ func TestALeaseCountsFromWhenItsFetchWasSent(t *testing.T) {
 	s.Hold(sent(intent))
 	s.Hold(sent(push))
 	closing := s.closeOrder("ann")
-	s.Run(wire.LeaseTime - 100*time.Millisecond)
+	s.Run(wire.SourceLeaseTime - 100*time.Millisecond)
 	s.Hold(sent(fetch))
 	slow.Release()
 

@@ -91,7 +91,7 @@ func TestAnEntryAnswersOnlyUnderItsSourcesLeaseAndAfterABarrier(t *testing.T) {
 	unconfirmed.Release()
 
 	s.Hold(changes)
-	s.Run(wire.LeaseTime)
+	s.Run(wire.SourceLeaseTime)
 	s.expect(emails.logsIn() == 1, "an entry was trusted without a lease")
 }
 

@@ -27,7 +27,7 @@ type proven struct {
 var nothingProven = proven{freshness.Never, freshness.Never}
 
 func (p *proven) leased(now freshness.Instant) bool {
-	return p.granted.Age(now) < freshness.Lag(wire.LeaseTime)
+	return p.granted.Age(now) < freshness.Lag(wire.SourceLeaseTime)
 }
 
 // prove must be called as the answer to a fetch becomes visible, and no sooner.
@@ -65,7 +65,7 @@ func (in *Ingester) usesLeases() bool { return !in.state.Index.Definition.CheckO
 // so it could acknowledge no mark, and each new lease would hold writes up again.
 func (in *Ingester) wantsLease(s *source) bool {
 	lastProgress := min(max(s.proven.current.Monotonic, in.startedAt), in.queue.movedAt)
-	return in.usesLeases() && in.term.Now()-lastProgress < wire.LeaseTime
+	return in.usesLeases() && in.term.Now()-lastProgress < wire.SourceLeaseTime
 }
 
 // leases is what one scan knows of them. It saves reading the clocks for each row, and usually finding each row's source.

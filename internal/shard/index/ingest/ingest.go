@@ -152,7 +152,6 @@ func (in *Ingester) buildAwaitsCheckpoint(s *source) bool {
 
 // askForRebuild declares the shard lost, since it can no longer follow a source.
 func (in *Ingester) askForRebuild(s *source, why string) {
-	s.pausedUntil = in.term.Now() + fetchTimeout
 	if !in.state.Lost() {
 		in.term.Log().Warn(why, "source", s.shard)
 		in.log.Propose(&wire.IndexCommand{Lost: true}, nil)

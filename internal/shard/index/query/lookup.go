@@ -11,7 +11,7 @@ import (
 )
 
 // After a barrier a unique value's owner is among its holders. An entry that carries its record, and that the
-// View trusts, is that record as it is now, so it is the answer. Any other holder is only a hint, and its record is
+// replica trusts, is that record as it is now, so it is the answer. Any other holder is only a hint, and its record is
 // read at its base shard. If none of them has the value, there was an instant during the call when nobody had it.
 //
 // A hit that a base shard has vouched for is right wherever its hint came from, and so needs no barrier here.
@@ -40,7 +40,7 @@ func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 }
 
 // answers reports whether a holder's entry can stand in for its record.
-func (s *Server) answers(h state.Holder) bool { return len(h.Fields) > 0 && s.view.Trusts(h.Entry) }
+func (s *Server) answers(h state.Holder) bool { return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) }
 
 // lookUpHit leaves a miss to the leader. It returns false if it can tell at once that it has one.
 func (s *Server) lookUpHit(req *shard.Request, p *schema.Plan) bool {

@@ -1,9 +1,9 @@
 // Package query answers an index's queries, on any replica of an index shard: pages of an ordinary
-// index, and lookups by a unique value. It changes nothing, and sees the entries through a [View].
+// index, and lookups by a unique value. It changes nothing, and sees the entries through [Entries].
 //
 // It promises that a page reflects its tokens (P3), holds no row that has stopped matching (P4) and says
 // how far behind it may be (P5), that a lookup is linearizable (P2), and that a build answers nothing before
-// it is complete (P6). A row that the View does not trust is checked at its record's base shard.
+// it is complete (P6). A row that the Entries do not trust is checked at its record's base shard.
 //
 //	query.go     the way of a query
 //	plan.go      checking a query and its tokens
@@ -30,9 +30,9 @@ import (
 // catalogPause is how often a query looks whether its node has heard that the index is ready.
 const catalogPause = 20 * time.Millisecond
 
-// View is the entries of an index, as one replica can offer them to queries.
+// Entries is an index shard's content, as one replica can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
-type View interface {
+type Entries interface {
 	// Await calls read once Scan reflects some positions of the sources' logs. It also sees to it
 	// that the request is answered only after a barrier. If it cannot, it lets the request fail.
 	Await(req *shard.Request, positions []token.Position, read func())
@@ -64,7 +64,7 @@ type Options struct {
 type Server struct {
 	state    *state.State
 	env      shard.Replica
-	view     View
+	entries  Entries
 	hotspots Hotspots // nil on a follower
 	options  Options
 
@@ -76,13 +76,13 @@ type Server struct {
 }
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.
-func NewLeader(s *state.State, term shard.Replica, view View, hotspots Hotspots, options Options) *Server {
-	return &Server{state: s, env: term, view: view, hotspots: hotspots, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
+func NewLeader(s *state.State, term shard.Replica, entries Entries, hotspots Hotspots, options Options) *Server {
+	return &Server{state: s, env: term, entries: entries, hotspots: hotspots, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
 }
 
 // NewFollower makes the Server of a replica for the times when it does not lead. It is called with TryServe.
-func NewFollower(s *state.State, env shard.Replica, view View, options Options) *Server {
-	return &Server{state: s, env: env, view: view, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
+func NewFollower(s *state.State, env shard.Replica, entries Entries, options Options) *Server {
+	return &Server{state: s, env: env, entries: entries, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
 }
 
 func (s *Server) follower() bool { return s.hotspots == nil }
@@ -149,7 +149,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 		s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	}
 	width := s.state.Width(p.Value)
-	if len(p.positions) > 0 || width == 1 && !s.view.Expensive() {
+	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() {
 		s.servePage(req, q, p)
 		return
 	}
@@ -157,7 +157,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 }
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
-	s.view.Await(req, p.positions, func() {
+	s.entries.Await(req, p.positions, func() {
 		s.scatterGather(req, q, p, func(whole page) {
 			answer := whole.asAnswer(p.Plan)
 			if !s.follower() {
@@ -171,7 +171,7 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 
 // serveBucket answers with this shard's part of a spread value's page.
 func (s *Server) serveBucket(req *shard.Request, p plan) {
-	s.view.Await(req, p.positions, func() {
+	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
 			req.Reply(&wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}})
 			s.recycle(part)

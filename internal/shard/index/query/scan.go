@@ -47,7 +47,7 @@ type scan struct {
 	recordBytes, neededBytes int
 }
 
-// scanBucket makes a page of this shard's own rows. The View must have been awaited.
+// scanBucket makes a page of this shard's own rows. The Entries must have been awaited.
 func (s *Server) scanBucket(req *shard.Request, p plan, done func(page)) {
 	if !s.joinLarge(req, p, done) {
 		s.startScan(req, p, usualRecordBytes, done)
@@ -72,7 +72,7 @@ func (s *Server) recycle(pg page) {
 	}
 }
 
-// NoteVisible must be called as the View begins to reflect a source's mutations. It keeps P3 across rounds: a token's
+// NoteVisible must be called as the Entries begin to reflect a source's mutations. It keeps P3 across rounds: a token's
 // record may move from ahead of a scan to behind it, and would then be in no round, though it always matched.
 func (s *Server) NoteVisible(source int, mutations []*wire.Mutation) {
 	if len(s.watching) == 0 {
@@ -109,7 +109,7 @@ func (sc *scan) round(want int) {
 		sc.req.Fail(err)
 		return
 	}
-	sc.lag = max(sc.lag, s.view.Lag())
+	sc.lag = max(sc.lag, s.entries.Lag())
 	held := sizeOf(sc.found)
 	unchecked, size := sc.take(want)
 	unchecked = append(unchecked, sc.moved...)
@@ -129,7 +129,7 @@ func (sc *scan) take(want int) (unchecked []state.Entry, size int) {
 	sc.horizon = nil
 	// An entry's included fields may trail its record, so they satisfy no filter.
 	needsRecord := sc.plan.Whole || sc.plan.Filtered()
-	sc.server.view.Scan(sc.plan.Plan, sc.lo, sc.hi, func(e state.Entry, trusted bool) bool {
+	sc.server.entries.Scan(sc.plan.Plan, sc.lo, sc.hi, func(e state.Entry, trusted bool) bool {
 		if want == 0 || len(unchecked) == maxChecks || max(size, len(unchecked)*sc.recordBytes) >= sc.plan.roundBytes {
 			sc.horizon = last
 			return false

@@ -32,7 +32,7 @@ type scatter struct {
 	size    int    // of all the parts that have come
 }
 
-// scatterGather reads every bucket of a value, and merges their rows. The View must have been awaited.
+// scatterGather reads every bucket of a value, and merges their rows. The Entries must have been awaited.
 func (s *Server) scatterGather(req *shard.Request, q *api.QueryRequest, p plan, done func(page)) {
 	width := s.state.Width(p.Value)
 	if width == 1 {
@@ -40,7 +40,7 @@ func (s *Server) scatterGather(req *shard.Request, q *api.QueryRequest, p plan, 
 		return
 	}
 	if len(p.positions) > 0 {
-		req.Late = func() *api.Error { return freshness.NotCurrent(s.state.Index.Name, s.view.Lag(), s.env.Rand()) }
+		req.Late = func() *api.Error { return freshness.NotCurrent(s.state.Index.Name, s.entries.Lag(), s.env.Rand()) }
 	}
 	g := &scatter{server: s, req: req, query: q, plan: p, done: done, parts: make([]page, width), whole: make([]bool, width), pending: width}
 	short := q.CloneVT()

@@ -14,8 +14,8 @@ import (
 // engine, may fail to name what is the shard's last copy. So a replica that has lost its state
 // takes an orphan that lists it as a member: any whole state is one that its shard has committed.
 
-// Recover opens the replicas that the last run left, and deletes the spaces that none of them needs.
-func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID) *Set) {
+// Load opens the replicas that the last run left, and deletes the spaces that none of them needs.
+func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID) *Set) {
 	site := setOf(api.CatalogShard)
 	found := findSpaces(site.Engine)
 	metas := make([]*wire.ReplicaMeta, len(logs))
@@ -26,12 +26,12 @@ func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard api.Shar
 		found.keep(metas[i].FormerSpace)
 	}
 	for i, log := range logs {
-		setOf(metas[i].Shard).recover(log, metas[i], found)
+		setOf(metas[i].Shard).load(log, metas[i], found)
 	}
 	for _, sh := range view.Shards() {
 		for _, m := range sh.Members {
 			if s := setOf(sh.Id); m.Node == site.Self && s.byShard[sh.Id] == nil {
-				s.recoverFromState(sh, m, view.Version, found)
+				s.loadFromState(sh, m, view.Version, found)
 			}
 		}
 	}
@@ -42,7 +42,7 @@ func Recover(logs []*raftlog.Log, view *topology.View, setOf func(shard api.Shar
 	}
 }
 
-func (s *Set) recover(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
+func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 	s.Logs.Adopt(log)
 	other := s.byShard[meta.Shard]
 	if other != nil {
@@ -68,8 +68,8 @@ func (s *Set) recover(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 	s.add(log, meta)
 }
 
-// recoverFromState opens a replica that has lost its whole log, if its state is there.
-func (s *Set) recoverFromState(sh *api.Shard, m *api.Member, version uint64, found spaces) {
+// loadFromState opens a replica that has lost its whole log, if its state is there.
+func (s *Set) loadFromState(sh *api.Shard, m *api.Member, version uint64, found spaces) {
 	if orphan := found.adopt(m.Replica); orphan != nil {
 		s.add(s.Logs.Create(uint64(m.Replica)), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version})
 	}

@@ -64,7 +64,7 @@ type timing struct {
 	slow   bool
 	// sentAt is when it sent its last heartbeat, by its own clock, and cameAt when that came, by ours.
 	sentAt, cameAt time.Duration
-	noEchoUntil    time.Duration
+	untimedUntil   time.Duration
 	// Whether it has been heard in this window, and the round trips that were timed.
 	heard bool
 	total time.Duration
@@ -80,7 +80,7 @@ func (m *Monitor) stamp(heartbeat *wire.PeerHeartbeat, t *timing, now time.Durat
 	heartbeat.Sick, heartbeat.Slow = s.sick, s.slow
 	heartbeat.RoundTripUs, heartbeat.SyncUs = uint32(max(s.own.roundTrip, s.mean.roundTrip).Microseconds()), uint32(max(s.own.sync, s.mean.sync).Microseconds())
 	heartbeat.SentUs = uint64(now.Microseconds())
-	if t.sentAt != 0 && now >= t.noEchoUntil {
+	if t.sentAt != 0 && now >= t.untimedUntil {
 		heartbeat.EchoUs = uint64((t.sentAt + now - t.cameAt).Microseconds())
 	}
 }
@@ -94,8 +94,8 @@ func (t *timing) hear(heartbeat *wire.PeerHeartbeat, now time.Duration) {
 	case heartbeat.EchoUs == 0:
 	case trip < 0:
 		// The peer's clock gains on this one, so every trip would look long to it. (Or this is an echo of an earlier run.)
-		t.noEchoUntil = now + distrustClockFor
-	default:
+		t.untimedUntil = now + distrustClockFor
+	case now >= t.untimedUntil:
 		t.total += min(trip, window)
 		t.count++
 	}
@@ -125,7 +125,9 @@ func (m *Monitor) judgeSelf(now time.Duration) {
 	}
 	s.own = times{lowerMedian(ownTrips), min(m.disk.syncTime(now), window)}
 	s.windows = min(s.windows+1, usualWindows)
-	s.mean.roundTrip += (s.own.roundTrip - s.mean.roundTrip) / s.windows
+	if len(ownTrips) > 0 {
+		s.mean.roundTrip += (s.own.roundTrip - s.mean.roundTrip) / s.windows
+	}
 	s.mean.sync += (s.own.sync - s.mean.sync) / s.windows
 
 	// With one peer there is no telling whose fault a slow link is, and both say the same.

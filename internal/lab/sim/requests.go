@@ -83,15 +83,26 @@ func (l *workload) misbehave(c *client, done func()) {
 	req := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder())
 	switch l.rand.IntN(3) {
 	case 0: // The first try is held up, and its retry overtakes it.
-		if l.chance(50) {
+		own := l.chance(50)
+		if own {
 			req.RequestId = l.ownID()
 		}
-		l.holdUp(c, req.CloneVT())
+		release := l.holdUp(c, req.CloneVT())
 		req.Retry = true
+		if own && l.retention > 0 {
+			// Such an id is safe only if a retry is answered before the first try's result expires. An outage can outlast that.
+			c.write(req, func(*api.WriteReply) {
+				release()
+				done()
+			})
+			return
+		}
+		release()
 	case 1: // A retry is held up, and the first try is answered after all.
 		late := req.CloneVT()
 		late.Retry = true
-		l.holdUp(c, late)
+		release := l.holdUp(c, late)
+		release()
 	default: // Another write has the same id, and may come while the first is in flight.
 		other := l.newWrite(oneOf(l.schedule, api.WriteRequest_PUT, api.WriteRequest_UPDATE, api.WriteRequest_DELETE),
 			orders, history.Decode(req.Fields).Pick("id"), l.anyOrder())
@@ -102,14 +113,15 @@ func (l *workload) misbehave(c *client, done func()) {
 	c.write(req, func(*api.WriteReply) { done() })
 }
 
-// holdUp sends one try, which arrives when a short retention has passed several times. Nobody waits for its answer.
-func (l *workload) holdUp(c *client, req *api.WriteRequest) {
+// holdUp sends one try, which arrives up to several short retentions after its release. Nobody waits for its answer.
+func (l *workload) holdUp(c *client, req *api.WriteRequest) (release func()) {
 	l.running++
 	sent := history.Call{Client: c.name, Sent: l.now, Done: l.now}
 	c.recordTry(sent, req, nil, errNoReply)
-	l.after(between(l.schedule, 0, longest), func() {
+	arrive := func() {
 		table := l.view.TableNamed(req.Table)
 		shard := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.call(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, func(history.Call, *wire.Reply, error) { l.running-- })
-	})
+	}
+	return func() { l.after(between(l.schedule, 0, longest), arrive) }
 }

@@ -101,7 +101,7 @@ func (r *reuser) createTable(done func()) {
 
 // createIndex varies the definition, so that the old index's answers are wrong for the new one.
 func (r *reuser) createIndex(done func()) {
-	def := &api.IndexDefinition{Partition: []string{"email"}, Unique: r.chance(70), Shards: uint32(between(r.schedule, 1, 2))}
+	def := &api.IndexDefinition{Partition: []string{"email"}, Unique: r.chance(70), CheckOnRead: r.chance(50), Shards: uint32(between(r.schedule, 1, 2))}
 	if r.chance(25) {
 		def.Where = fields{"kind": "a"}.Encode()
 	}

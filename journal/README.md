@@ -48,6 +48,8 @@ machines, and each file says how far to trust its own.
 - [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
 - [timelines](timelines.md): how an index notices that it and its table were restored to different moments.
 - [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.
+- [leader-leases](leader-leases.md): lookups without a round.
+- [one-hop-login](one-hop-login.md): entries that carry their records.
 - [hostile-clients](hostile-clients.md): one rule for sharing a node, and what a stranger may cost.
 
 **Testing**

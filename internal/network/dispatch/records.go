@@ -51,8 +51,20 @@ func (d *Dispatcher) Get(ctx context.Context, req *api.GetRequest) (*api.GetRepl
 
 // Query reads one page from an index.
 func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	if clientAsks && d.config.Local == nil {
+		round := &check{}
+		reply, err := d.query(ctx, req, round)
+		if err != nil || reply.Leadership == nil || round.bearsOut(reply.Leadership) {
+			return reply.GetQuery(), err
+		}
+	}
+	reply, err := d.query(ctx, req, nil)
+	return reply.GetQuery(), err
+}
+
+func (d *Dispatcher) query(ctx context.Context, req *api.QueryRequest, round *check) (*api.NativeReply, error) {
 	k := d.newCall()
-	k.request.Query = req
+	k.request.Query, k.check = req, round
 	var id uint64 // of the value in its index
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		index, compiled, err := d.readyIndex(view, req.Table, req.Index)
@@ -76,7 +88,7 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 	if err == nil || asError(err).Code != api.Error_OVERLOADED {
 		d.relays.note(id, reply.GetQuery().GetRelays())
 	}
-	return reply.GetQuery(), err
+	return reply, err
 }
 
 func recordShard(table *api.Table, key []byte) target {

@@ -1122,11 +1122,7 @@ type NativeRequest struct {
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// From a gateway: the account that the request is charged to.
-	Account uint64 `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
-	// With a query: the client is asking the followers for their terms, so the leader may answer with a `leadership`.
-	CallerChecks bool `protobuf:"varint,10,opt,name=caller_checks,json=callerChecks,proto3" json:"caller_checks,omitempty"`
-	// Instead of an operation: which term is this replica in?
-	AskTerm       ReplicaID `protobuf:"varint,11,opt,name=ask_term,json=askTerm,proto3" json:"ask_term,omitempty"`
+	Account       uint64 `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,81 +1234,6 @@ func (x *NativeRequest) GetAccount() uint64 {
 	return 0
 }
 
-func (x *NativeRequest) GetCallerChecks() bool {
-	if x != nil {
-		return x.CallerChecks
-	}
-	return false
-}
-
-func (x *NativeRequest) GetAskTerm() ReplicaID {
-	if x != nil {
-		return x.AskTerm
-	}
-	return 0
-}
-
-// TermOf is a term, as some replicas are to know it.
-type TermOf struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          Term                   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Replicas      []ReplicaID            `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	VectorHash    uint64                 `protobuf:"fixed64,3,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TermOf) Reset() {
-	*x = TermOf{}
-	mi := &file_api_data_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TermOf) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TermOf) ProtoMessage() {}
-
-func (x *TermOf) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TermOf.ProtoReflect.Descriptor instead.
-func (*TermOf) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *TermOf) GetTerm() Term {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *TermOf) GetReplicas() []ReplicaID {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-func (x *TermOf) GetVectorHash() uint64 {
-	if x != nil {
-		return x.VectorHash
-	}
-	return 0
-}
-
 type NativeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1322,18 +1243,14 @@ type NativeReply struct {
 	Scan  *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	// If a follower has answered: the node that it takes for the leader, if any.
-	Leader NodeID `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The page is unconfirmed. It stands once a majority of the leader and these other voters know no later term.
-	Leadership *TermOf `protobuf:"bytes,8,opt,name=leadership,proto3" json:"leadership,omitempty"`
-	// The answer to `ask_term`, unless that replica takes no part in Raft.
-	Term          *TermOf `protobuf:"bytes,9,opt,name=term,proto3" json:"term,omitempty"`
+	Leader        NodeID `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1262,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1275,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{14}
+	return file_api_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -1408,20 +1325,6 @@ func (x *NativeReply) GetLeader() NodeID {
 		return x.Leader
 	}
 	return 0
-}
-
-func (x *NativeReply) GetLeadership() *TermOf {
-	if x != nil {
-		return x.Leadership
-	}
-	return nil
-}
-
-func (x *NativeReply) GetTerm() *TermOf {
-	if x != nil {
-		return x.Term
-	}
-	return nil
 }
 
 var File_api_data_proto protoreflect.FileDescriptor
@@ -1539,7 +1442,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\bR\agateway\"\xf5\x03\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\"\xa6\x03\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
@@ -1553,15 +1456,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\bnext_hop\x18\t \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
-	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12#\n" +
-	"\rcaller_checks\x18\n" +
-	" \x01(\bR\fcallerChecks\x12(\n" +
-	"\bask_term\x18\v \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\aaskTerm\"r\n" +
-	"\x06TermOf\x12\x1c\n" +
-	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12)\n" +
-	"\breplicas\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\breplicas\x12\x1f\n" +
-	"\vvector_hash\x18\x03 \x01(\x06R\n" +
-	"vectorHash\"\x8a\x03\n" +
+	"\aaccount\x18\x0f \x01(\x04R\aaccount\"\xa8\x02\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
@@ -1570,11 +1465,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyR\x04scan\x12/\n" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
 	"\x06leader\x18\a \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06leader\x125\n" +
-	"\n" +
-	"leadership\x18\b \x01(\v2\x15.ledgerline.v1.TermOfR\n" +
-	"leadership\x12)\n" +
-	"\x04term\x18\t \x01(\v2\x15.ledgerline.v1.TermOfR\x04term2\x84\x02\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader2\x84\x02\n" +
 	"\aRecords\x12?\n" +
 	"\x05Write\x12\x1b.ledgerline.v1.WriteRequest\x1a\x19.ledgerline.v1.WriteReply\x129\n" +
 	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12<\n" +
@@ -1594,7 +1485,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),       // 0: ledgerline.v1.Error.Code
 	(WriteRequest_Op)(0),  // 1: ledgerline.v1.WriteRequest.Op
@@ -1612,8 +1503,7 @@ var file_api_data_proto_goTypes = []any{
 	(*QueryReply)(nil),    // 13: ledgerline.v1.QueryReply
 	(*NativeHello)(nil),   // 14: ledgerline.v1.NativeHello
 	(*NativeRequest)(nil), // 15: ledgerline.v1.NativeRequest
-	(*TermOf)(nil),        // 16: ledgerline.v1.TermOf
-	(*NativeReply)(nil),   // 17: ledgerline.v1.NativeReply
+	(*NativeReply)(nil),   // 16: ledgerline.v1.NativeReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
@@ -1631,21 +1521,19 @@ var file_api_data_proto_depIdxs = []int32{
 	7,  // 12: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
 	9,  // 13: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
 	13, // 14: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	16, // 15: ledgerline.v1.NativeReply.leadership:type_name -> ledgerline.v1.TermOf
-	16, // 16: ledgerline.v1.NativeReply.term:type_name -> ledgerline.v1.TermOf
-	4,  // 17: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 18: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 19: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	10, // 20: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	5,  // 21: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 22: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 23: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	13, // 24: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 15: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 16: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 17: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	10, // 18: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	5,  // 19: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 20: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 21: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	13, // 22: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -1663,7 +1551,7 @@ func file_api_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,7 +58,6 @@ const (
 type Host interface {
 	View() *topology.View
 	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
-	TermOf(replica api.ReplicaID) *api.TermOf
 	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Reports() (reports []*wire.Report, replicas int)
 	GiveUp(*wire.Lost)

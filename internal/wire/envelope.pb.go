@@ -429,8 +429,6 @@ type Request struct {
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
 	// A follower may answer a read, though it must ask its leader how far to catch up.
 	AnyReplica bool `protobuf:"varint,41,opt,name=any_replica,json=anyReplica,proto3" json:"any_replica,omitempty"`
-	// From a client: see NativeRequest.
-	CallerChecks bool `protobuf:"varint,90,opt,name=caller_checks,json=callerChecks,proto3" json:"caller_checks,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Write
@@ -519,13 +517,6 @@ func (x *Request) GetAccount() uint64 {
 func (x *Request) GetAnyReplica() bool {
 	if x != nil {
 		return x.AnyReplica
-	}
-	return false
-}
-
-func (x *Request) GetCallerChecks() bool {
-	if x != nil {
-		return x.CallerChecks
 	}
 	return false
 }
@@ -903,8 +894,6 @@ type Reply struct {
 	// The answer did not come from the leader, but from a replica that names this node as that, if any.
 	Follower bool       `protobuf:"varint,2,opt,name=follower,proto3" json:"follower,omitempty"`
 	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
-	// To a client: see NativeReply.
-	Leadership *api.TermOf `protobuf:"bytes,90,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -977,13 +966,6 @@ func (x *Reply) GetLeader() api.NodeID {
 		return x.Leader
 	}
 	return 0
-}
-
-func (x *Reply) GetLeadership() *api.TermOf {
-	if x != nil {
-		return x.Leadership
-	}
-	return nil
 }
 
 func (x *Reply) GetResult() isReply_Result {
@@ -1277,7 +1259,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
 	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancelB\x06\n" +
-	"\x04body\"\xd7\t\n" +
+	"\x04body\"\xb2\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1286,8 +1268,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x18\n" +
 	"\aaccount\x18( \x01(\x04R\aaccount\x12\x1f\n" +
 	"\vany_replica\x18) \x01(\bR\n" +
-	"anyReplica\x12#\n" +
-	"\rcaller_checks\x18Z \x01(\bR\fcallerChecks\x123\n" +
+	"anyReplica\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
 	"\x03get\x18\x04 \x01(\v2\x19.ledgerline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +
@@ -1312,16 +1293,13 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x96\b\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xdf\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
 	"\x06leader\x18\n" +
 	" \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06leader\x125\n" +
-	"\n" +
-	"leadership\x18Z \x01(\v2\x15.ledgerline.v1.TermOfR\n" +
-	"leadership\x121\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +
@@ -1389,21 +1367,20 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.CheckReplicasRequest)(nil), // 31: ledgerline.v1.CheckReplicasRequest
 	(*Repair)(nil),                   // 32: ledgerline.wire.Repair
 	(*api.Error)(nil),                // 33: ledgerline.v1.Error
-	(*api.TermOf)(nil),               // 34: ledgerline.v1.TermOf
-	(*api.WriteReply)(nil),           // 35: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 36: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 37: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 38: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 39: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),              // 40: ledgerline.wire.BucketReply
-	(*FlushReply)(nil),               // 41: ledgerline.wire.FlushReply
-	(*SampleReply)(nil),              // 42: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 43: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 44: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 45: ledgerline.wire.InspectReply
-	(*LogEnd)(nil),                   // 46: ledgerline.wire.LogEnd
-	(*api.CheckReplicasReply)(nil),   // 47: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 48: ledgerline.wire.ChunkReply
+	(*api.WriteReply)(nil),           // 34: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 35: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 36: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 37: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 38: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),              // 39: ledgerline.wire.BucketReply
+	(*FlushReply)(nil),               // 40: ledgerline.wire.FlushReply
+	(*SampleReply)(nil),              // 41: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 42: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 43: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 44: ledgerline.wire.InspectReply
+	(*LogEnd)(nil),                   // 45: ledgerline.wire.LogEnd
+	(*api.CheckReplicasReply)(nil),   // 46: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 47: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1441,27 +1418,26 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	32, // 32: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
 	19, // 33: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
 	33, // 34: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	34, // 35: ledgerline.wire.Reply.leadership:type_name -> ledgerline.v1.TermOf
-	35, // 36: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	36, // 37: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	37, // 38: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	38, // 39: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	39, // 40: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	22, // 41: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	40, // 42: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	41, // 43: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
-	42, // 44: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	43, // 45: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	44, // 46: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	45, // 47: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	46, // 48: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
-	47, // 49: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	48, // 50: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	34, // 35: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	35, // 36: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	36, // 37: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	37, // 38: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	38, // 39: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	22, // 40: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	39, // 41: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	40, // 42: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
+	41, // 43: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	42, // 44: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	43, // 45: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	44, // 46: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	45, // 47: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
+	46, // 48: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	47, // 49: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }

@@ -200,7 +200,6 @@ func (m *Request) CloneVT() *Request {
 	r.NextHop = m.NextHop
 	r.Account = m.Account
 	r.AnyReplica = m.AnyReplica
-	r.CallerChecks = m.CallerChecks
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -475,13 +474,6 @@ func (m *Reply) CloneVT() *Reply {
 			r.Error = vtpb.CloneVT()
 		} else {
 			r.Error = proto.Clone(rhs).(*api.Error)
-		}
-	}
-	if rhs := m.Leadership; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TermOf }); ok {
-			r.Leadership = vtpb.CloneVT()
-		} else {
-			r.Leadership = proto.Clone(rhs).(*api.TermOf)
 		}
 	}
 	if m.Result != nil {
@@ -1111,9 +1103,6 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.AnyReplica != that.AnyReplica {
 		return false
 	}
-	if this.CallerChecks != that.CallerChecks {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1699,13 +1688,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Leader != that.Leader {
-		return false
-	}
-	if equal, ok := interface{}(this.Leadership).(interface{ EqualVT(*api.TermOf) bool }); ok {
-		if !equal.EqualVT(that.Leadership) {
-			return false
-		}
-	} else if !proto.Equal(this.Leadership, that.Leadership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2590,18 +2572,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.CallerChecks {
-		i--
-		if m.CallerChecks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.AnyReplica {
 		i--
 		if m.AnyReplica {
@@ -3215,30 +3185,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if m.Leadership != nil {
-		if vtmsg, ok := interface{}(m.Leadership).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Leadership)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd2
 	}
 	if m.Leader != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
@@ -3886,9 +3832,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.AnyReplica {
 		n += 3
 	}
-	if m.CallerChecks {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4219,16 +4162,6 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
-	}
-	if m.Leadership != nil {
-		if size, ok := interface{}(m.Leadership).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Leadership)
-		}
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6340,26 +6273,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_AskIndex{AskIndex: b}
-		case 90:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerChecks", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CallerChecks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7321,50 +7234,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Result = &Reply_ReadIndex{ReadIndex: v}
-			}
-			iNdEx = postIndex
-		case 90:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leadership", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Leadership == nil {
-				m.Leadership = &api.TermOf{}
-			}
-			if unmarshal, ok := interface{}(m.Leadership).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Leadership); err != nil {
-					return err
-				}
 			}
 			iNdEx = postIndex
 		default:

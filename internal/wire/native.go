@@ -5,7 +5,6 @@ import "github.com/ledgerline/ledgerline/api"
 // FromNative returns what a client asks of a shard. For a ping, that is nothing.
 func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 	req := &Request{CatalogVersion: native.CatalogVersion, TimeoutMs: native.TimeoutMs, NextHop: native.NextHop}
-	req.CallerChecks = native.CallerChecks && native.Query != nil && native.NextHop == 0
 	ops := 0
 	if native.Write != nil {
 		req.Op, ops = &Request_Write{Write: native.Write}, ops+1
@@ -32,5 +31,5 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 
 // Native returns a shard's reply as a client gets it.
 func (r *Reply) Native(id uint64) *api.NativeReply {
-	return &api.NativeReply{Id: id, Error: r.Error, Leader: r.Leader, Leadership: r.Leadership, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()}
+	return &api.NativeReply{Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()}
 }

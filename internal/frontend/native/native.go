@@ -29,7 +29,6 @@ const messagesPerPoll = 256
 type Host interface {
 	View() *topology.View
 	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
-	TermOf(replica api.ReplicaID) *api.TermOf
 }
 
 // Config describes the session of a caller that has been let in.

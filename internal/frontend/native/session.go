@@ -154,9 +154,6 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 		s.turnAway(native.Id, size, err)
 	case req != nil:
 		s.start(native, req, size, fields)
-	case native.AskTerm != 0:
-		// It is part of an ordinary request, and so costs its account nothing.
-		_ = s.put(&api.NativeReply{Id: native.Id, Term: s.Host.TermOf(native.AskTerm)}, 0)
 	case native.Cancel:
 		s.cancel(native.Id)
 		s.charge(limits.PingCost(size))

@@ -78,8 +78,6 @@ type call struct {
 	err        *api.Error
 	done       bool
 	localTries uint64
-	// check, unless nil, is the round that the call makes itself. It outlives the call.
-	check *check
 	// abandoned says that a try was withdrawn. Its event may be on its way, so the call is not used again.
 	abandoned bool
 	// cancelled says that the caller has hung up.
@@ -249,7 +247,6 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	}
 	link := k.owner.link(t.Hop())
 	k.stripe.flushLater(link)
-	k.request.CallerChecks = k.check != nil && t.Via == 0 && k.askFollowers(t.Node)
 	return link.send(&k.request, k.events)
 }
 

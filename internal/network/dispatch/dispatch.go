@@ -7,7 +7,6 @@
 //	records.go, scan.go  the calls, and the shard of each
 //	catalog.go           the copy of the catalog
 //	call.go              one call, on its caller's goroutine
-//	readindex.go         the round that a query makes itself
 //	stripe.go            a router, with its lock and its timer
 //	link.go              the connection to a node, and whether that is alive
 //	local.go             the way to the process's own node

@@ -51,20 +51,8 @@ func (d *Dispatcher) Get(ctx context.Context, req *api.GetRequest) (*api.GetRepl
 
 // Query reads one page from an index.
 func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	if clientAsks && d.config.Local == nil {
-		round := &check{}
-		reply, err := d.query(ctx, req, round)
-		if err != nil || reply.Leadership == nil || round.bearsOut(reply.Leadership) {
-			return reply.GetQuery(), err
-		}
-	}
-	reply, err := d.query(ctx, req, nil)
-	return reply.GetQuery(), err
-}
-
-func (d *Dispatcher) query(ctx context.Context, req *api.QueryRequest, round *check) (*api.NativeReply, error) {
 	k := d.newCall()
-	k.request.Query, k.check = req, round
+	k.request.Query = req
 	var id uint64 // of the value in its index
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		index, compiled, err := d.readyIndex(view, req.Table, req.Index)
@@ -88,7 +76,7 @@ func (d *Dispatcher) query(ctx context.Context, req *api.QueryRequest, round *ch
 	if err == nil || asError(err).Code != api.Error_OVERLOADED {
 		d.relays.note(id, reply.GetQuery().GetRelays())
 	}
-	return reply, err
+	return reply.GetQuery(), err
 }
 
 func recordShard(table *api.Table, key []byte) target {

@@ -34,16 +34,11 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	var r *shard.Request
-	r = shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
+	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
 		w.admission.Done()
-		if l := r.Leadership; l != nil && reply.Error == nil {
-			// The reply may be shared with other requests.
-			reply = &wire.Reply{Result: reply.Result, Leadership: &api.TermOf{Term: l.Term, Replicas: l.Followers, VectorHash: l.VectorHash}}
-		}
 		respond(reply)
 	})
-	r.Cancelled, r.Memory, r.CallerChecks = cancelled, h.cfg.Memory, req.CallerChecks
+	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
 	serve := func() {
 		w.lane.Foreground(req.Account)
 		if req.NextHop != 0 {
@@ -57,15 +52,6 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 	} else {
 		w.lane.Post(serve)
 	}
-}
-
-// TermOf answers a client that makes a ReadIndex round itself, on the caller's goroutine. It returns nil if it has no answer.
-func (h *Host) TermOf(replica api.ReplicaID) *api.TermOf {
-	ask := wire.ReadIndex{To: replica}
-	if !h.terms.Answer(&ask, 0) {
-		return nil
-	}
-	return &api.TermOf{Term: ask.Current, Replicas: []api.ReplicaID{replica}, VectorHash: ask.VectorHash}
 }
 
 func (w *worker) admit(req *wire.Request) *api.Error {

@@ -11,7 +11,6 @@
 package lease
 
 import (
-	"os"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -25,10 +24,6 @@ const (
 	// A lease is renewed for this long after it was last of use. So an idle shard sends nothing, and fails over at once.
 	renewFor = 5 * time.Second
 )
-
-// Off is for comparing leases with their rivals, and must be the same on all nodes. With LEDGERLINE_LOOKUPS=round
-// the leader makes a round for each lookup, and with "client" or "client-one" the Go client does.
-var Off = os.Getenv("LEDGERLINE_LOOKUPS") != "" && os.Getenv("LEDGERLINE_LOOKUPS") != "lease"
 
 // Instant is a time on both of a node's clocks, since the monotonic one stops while a machine is suspended.
 type Instant struct{ Monotonic, Wall time.Duration }
@@ -110,8 +105,4 @@ func (p *Promise) Stop(term api.Term) (free time.Duration) {
 func (p *Promise) Resume(term api.Term) { p.fromTerm = term }
 
 // Presume binds a replica that may have promised and forgotten, or whose hung original may have.
-func (p *Promise) Presume(now time.Duration) {
-	if !Off {
-		p.until = max(p.until, now+PromiseTime)
-	}
-}
+func (p *Promise) Presume(now time.Duration) { p.until = max(p.until, now+PromiseTime) }

@@ -37,7 +37,7 @@ type barrierRound struct {
 }
 
 func (t *term) Barrier(req *shard.Request, done func()) {
-	if !lease.Off && req.MayUseLeaderLease() && !req.NoLeaderLease && t.useLease() {
+	if req.MayUseLeaderLease() && !req.NoLeaderLease && t.useLease() {
 		t.r.set.Counters.LeasedReads.Add(1)
 		done()
 		return

@@ -9,6 +9,7 @@
 //	gateway  routes and retries the reads and writes of those two
 //	limits   what any caller may take of the node
 //
+// A call by gRPC or HTTP is authenticated in entry.go, and then goes to records.go or admin.go.
 // Administrative calls go to the catalog. The ports are open from the start,
 // so that a blank node can be found; until Attach, all else is "unavailable".
 package frontend

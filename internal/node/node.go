@@ -1,6 +1,13 @@
 // Package node makes a running process of the parts: it opens the directory and the
 // ports, bootstraps or joins a cluster, and wires storage, host, shards, transport and
-// server together. It decides nothing.
+// server together. It decides as little as it can, since the simulation does not run it.
+//
+//	node.go       the directory, the marker and the ports
+//	member.go     the storage, the host and the shards; stopping in good order
+//	bootstrap.go  finding or starting a cluster
+//	discover.go   passing addresses on while the catalog is down
+//	standby.go    waiting while another process serves a copy of this store
+//	damage.go     which damage a restart repairs
 package node
 
 import (

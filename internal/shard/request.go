@@ -29,7 +29,7 @@ type Request struct {
 	Leadership   *wire.Leadership
 	// Leader is the node that led when a follower took the request. The reply names it.
 	Leader api.NodeID
-	// NoLeaderLease keeps its barrier from leaning on clocks, although its operation may.
+	// NoLeaderLease makes its barrier a ReadIndex round, even if its operation could use the leader lease.
 	NoLeaderLease bool
 	// Proposed must be set once the request may yet take effect. From then on
 	// the host says OUTCOME_UNKNOWN instead of "nothing was written".

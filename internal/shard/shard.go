@@ -1,6 +1,7 @@
 // Package shard is the contract between the replica host and the three state
 // machines that it runs: base, index and catalog. The host knows nothing of
 // records or indexes, and the machines know nothing of Raft or sockets.
+// "The host" here is all of internal/replication; package replica makes most of the calls.
 //
 // A shard has two halves. Its Machine is the replicated state, alike on every
 // replica and changed only by Apply. Its Leader is everything that one leader

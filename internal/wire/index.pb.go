@@ -72,7 +72,7 @@ func (Mutation_Op) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{1, 0}
 }
 
-// Attempt numbers one try at a write. Attempts are ordered by term, then sequence.
+// Attempt numbers one go of a leader at a write. Attempts are ordered by term, then sequence.
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          api.Term               `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -731,7 +731,7 @@ func (x *FlushReply) GetLagMs() uint32 {
 	return 0
 }
 
-// Intent places a claim on a unique index, and a leave mark on any other.
+// Intent places a claim on a unique value, or a leave mark on an entry of any index.
 type Intent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -12,8 +12,7 @@ const (
 	Routine
 )
 
-// Priority is all that the layers below the shards know of what a request does. It follows
-// from the operation, instead of being a field, so that no caller can forget it or claim more.
+// Priority follows from the operation, instead of being a field, so that no caller can forget it or claim more.
 func (r *Request) Priority() Priority {
 	switch op := r.GetOp().(type) {
 	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_Flush, *Request_AskIndex:

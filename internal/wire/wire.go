@@ -1,5 +1,11 @@
 // Package wire holds the messages that nodes send to each other and store on
 // disk. Clients never see them; their contract is package api.
+//
+//	envelope.proto    a frame between nodes, and the requests and replies of shards
+//	replica.proto     Raft's messages, and what a replica stores about itself
+//	index.proto       what passes between base and index shards
+//	basestate.proto, indexstate.proto, catalog.proto   each kind of shard's commands and state
+//	needs.go          what each request needs of the host: its priority, and its kind of barrier
 package wire
 
 import (

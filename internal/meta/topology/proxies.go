@@ -7,7 +7,7 @@ import (
 )
 
 // proxyGroups is about the square root of the sources that a large index has, which
-// makes the fewest frames for an index leader and a courier together.
+// makes the fewest frames for an index leader and a proxy together.
 const proxyGroups = 16
 
 // ProxyGroup divides the nodes into a few sets, each of which is reached through one batching proxy.

@@ -10,6 +10,7 @@
 //	stripe.go            a router, with its lock and its timer
 //	link.go              the connection to a node, and whether that is alive
 //	local.go             the way to the process's own node
+//	relays.go            which shard to ask for a value that is much read
 package dispatch
 
 import (

@@ -33,7 +33,7 @@ type control struct {
 	meta      *wire.NodeMeta
 	// firstRun says that the store is known never to have had a log before.
 	firstRun   bool
-	work       uint64 // commands and confirmations, up to the last tick
+	work       uint64 // commands and barriers, up to the last tick
 	appended   uint64 // entries, likewise
 	compacting bool
 }

@@ -11,7 +11,7 @@
 //	receive.go    from a socket to a lane
 //	endpoint.go   a lane's envelopes, in and out
 //	worker.go     a lane of replicas
-//	control.go     the node's own lane
+//	control.go    the node's own lane, and whether a restart may trust the disk
 //	compact.go    keeping the log within its size
 package host
 

@@ -1,4 +1,5 @@
-// Package lease lets a leader know that it still leads, without asking anybody.
+// Package lease is the leader lease, which lets a leader know that it still leads without asking anybody.
+// (The source leases that base shards grant to index shards are another thing: see base/lease.go.)
 //
 // Each follower gives a [Promise]: for a while it will neither campaign nor vote. While a majority's promises hold,
 // the leader has a [Lease], and no other can have been elected. The promises ride on ReadIndex rounds.
@@ -28,7 +29,7 @@ const (
 // Instant is a time on both of a node's clocks, since the monotonic one stops while a machine is suspended.
 type Instant struct{ Monotonic, Wall time.Duration }
 
-// Lease is the side of one leader's term. The zero Lease has no promises.
+// Lease is the leader's side, for one term. The zero Lease has no promises.
 type Lease struct {
 	promises    []promised
 	wantedUntil time.Duration

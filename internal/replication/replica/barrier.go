@@ -11,11 +11,11 @@ import (
 )
 
 // A barrier is Raft's ReadIndex. On a leader: note the commit index, hear from a majority that no
-// later term has begun, and wait until that index is applied. It is done beside the library, whose
-// version passes through a Ready on all three nodes. All the reads of one turn share a round, and all
+// later term has begun, and wait until that index is applied. We do not use the Raft library's
+// ReadIndex, which would wait for the lane on every replica. All the reads of one turn share a round, and all
 // shards' rounds share a frame. A follower asks its leader to do that, and waits for the same index.
 //
-// A lookup in an index needs no round while the leader has a lease (package lease). Rounds renew that.
+// A query of an index, or a leave mark, needs no round while the leader lease holds (package lease). Rounds renew it.
 
 // A round is repeated after this long, in case it was lost.
 const roundRetry = 100 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A log names the space that holds its state, and a space that no log names is an orphan.
+// A replica's log names the space, its keys in the engine, that holds its state. A space that no log names is an orphan.
 // A crash leaves only orphans that nobody needs. But a log that is damaged, or older than the
 // engine, may fail to name what is the shard's last copy. So a replica that has lost its state
 // takes an orphan that lists it as a member: any whole state is one that its shard has committed.

@@ -15,8 +15,8 @@
 //	forged.go    the messages that Raft is given although no peer sent them
 //	election.go  when to campaign; idle shards are silent
 //	term.go      leading: proposals, heartbeats, and how the followers are doing
-//	barrier.go   making sure that a leader still leads, for reads
-//	terms.go     a follower's part in that, off the lane
+//	barrier.go   making sure that a leader still leads, for reads: ReadIndex, and the leader lease
+//	terms.go     a follower's part in both, off the lane
 //	follow.go    reads on a follower
 //	serve.go     requests, their deadlines, and who answers them
 //	prefetch.go  keeping reads that go to the disk off the lane
@@ -24,6 +24,7 @@
 //	damage.go    what a replica does about entries or state that its disk has lost
 //	lastcopy.go  the same, for a shard that has no other replica
 //	rebuild.go   giving up a state that cannot be trusted
+//	diskfull.go  which of a shard's disks are short of room
 package replica
 
 import (

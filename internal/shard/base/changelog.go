@@ -9,8 +9,9 @@ import (
 )
 
 // A change is stored as its mutations: the entries before and after, each with its
-// destination. That is all of the two records that any index needs. The changes
-// between two saves make one change batch, under one key:
+// destination. That is all that an index needs, so the records are not kept, and a
+// write that touches no index leaves nothing here. The changes between two of the
+// replica's commits to the engine make one change batch, under one key:
 //
 //	the bytes ever logged before it (8) | wire.ChangeBatch
 

@@ -13,7 +13,7 @@ type leader struct {
 	reader
 	term      shard.Term
 	electedAt time.Duration
-	timeline  uint64 // the id of this leader's, which is never 0
+	timeline  uint64 // the id of this leader's timeline, which is never 0
 
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
@@ -24,14 +24,15 @@ type leader struct {
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 
-	// fullDisk is this shard's, as of the last tick. No feed has told of one that holds after indexDisksFullUntil.
+	// fullDisk is the fullest of this shard's disks, as of the last tick. After
+	// indexDisksFullUntil, every index shard's report of a full disk has run out.
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
 	scanners           map[api.BuildID]*scanner // by build
 	defining, trimming bool
 	droppingTombstones bool
-	// used is made once, after the table's fence.
+	// used is the digest of request ids that the catalog keeps of a dropped table. It is made once, after the fence.
 	used *wire.UsedIds
 	// Requests that came before the table's definition.
 	early          []*shard.Request

@@ -10,9 +10,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// An index shard trusts this shard's unmarked rows only under a lease. While
-// one may be out, a commit that removes an entry, or outdates the record that one carries, first places a leave mark on
-// it. A dead index shard must not stop writes, so when marks fail the leader
+// A source lease is this shard's promise to one index shard: for a while, no commit will remove an entry
+// there, or outdate the record that one carries, without first placing a leave mark on it. Only under that
+// promise does the index shard trust an unmarked row. (A leader lease is another thing: see package lease.)
+//
+// A dead index shard must not stop writes, so when marks fail the leader
 // stops granting, waits out the last lease, and commits unmarked. The index
 // shard then checks this source's rows on read. model/lease.pml checks this.
 
@@ -26,14 +28,14 @@ const (
 	noGrantTime = 2 * leaseWait
 )
 
-// lease is the leader's side of one index shard's lease.
+// lease is this leader's side of the source lease of one index shard.
 type lease struct {
 	// Marks are placed until then. It covers every grant, also an earlier leader's.
 	markUntil    time.Duration
 	noGrantUntil time.Duration
 	// A mark lives in the memory of the index shard's leader. This is the latest term heard of there.
 	term api.Term
-	// The entries there that attempts under way remove: those marked in that term, and the rest.
+	// These count the removals under way there: those that were marked in that term, and the rest.
 	marked, unmarked int
 }
 
@@ -69,8 +71,8 @@ func (w *write) noteRemoval(f *feed, term api.Term) {
 	w.removals = append(w.removals, r)
 }
 
-// usesMarks reports whether a build's shards may hold leases. None is granted
-// before READY is logged, and no commit straddles that.
+// usesMarks reports whether a build's shards may hold leases, so that writes must mark its entries. None is
+// granted before READY is logged, and an attempt that began before that does not apply after it.
 func (b *build) usesMarks() bool {
 	return b.State != api.Index_BUILDING && !b.Definition.CheckOnRead
 }

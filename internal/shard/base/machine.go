@@ -1,5 +1,5 @@
 // Package base is a base shard: records by key, an idempotency record for
-// each recent write, and the change log that indexes are kept from.
+// each recent write, and the change log that indexes are kept from, which holds what each write does to them.
 //
 // It promises that each key is linearizable and each request id takes effect
 // once (P1), and that its log alone decides every attempt, which is what the
@@ -24,7 +24,8 @@
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
 //	feed.go      shipping changes to index shards
-//	lease.go     leave marks, and the leases that rest on them
+//	lease.go     leave marks, and the source leases that promise them
+//	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
 //	trim.go      dropping the changes that every index has
 //	backfill.go  scanning the records for a new index
@@ -108,6 +109,7 @@ type machine struct {
 type build struct {
 	*api.Index
 	schema *schema.Index
+	// frozen has, by value, the number of buckets of the records that are older than the build.
 	frozen map[string]uint32
 	scan   *wire.Scan
 }

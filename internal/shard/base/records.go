@@ -37,7 +37,7 @@ func (r reader) load(key []byte) []byte {
 // beyondAll saves a read: keys often rise with time, and the engine is as slow to miss as to find.
 func (m *machine) beyondAll(key []byte) bool { return bytes.Compare(key, m.state.LastKey) > 0 }
 
-// Prefetch knows of the records that are not in memory. A request that is wrong names none.
+// Prefetch names the records that a request needs and that are not in memory. A request that is wrong names none.
 func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	var missing [][]byte
 	want := func(key []byte, err error) {

@@ -260,8 +260,8 @@ func final(err *api.Error) bool {
 	return false
 }
 
-// decide proposes the attempt's end. Commands apply in order, so it can carry
-// the resolved watermark past every attempt that has been proposed.
+// decide proposes the attempt's commit or abort. The command also raises the resolved watermark to the oldest
+// attempt that is not yet proposed. That is safe because commands apply in the order proposed.
 func (l *leader) decide(w *write) {
 	c := w.commit
 	invariant.Check(c.Refusal != nil || len(w.claims) == 0 && len(w.removals) == len(w.leaves), "a write commits only after all its intents have been placed")

@@ -8,6 +8,16 @@
 // carries on from wherever the last one stopped.
 //
 // Nodes route by their own copies, so reads and writes never wait for it.
+//
+//	machine.go, genesis.go    the replicated state, and a new cluster's first
+//	leader.go, edit.go        requests, upkeep, and the objects that one command changes
+//	roll.go, nodes.go         which nodes are up and what they report; joining, draining and replacing them
+//	alter.go                  an operator's changes, each once; see also apikeys.go, replicas.go and capacity.go
+//	builds.go, spreads.go     the states of a build, and its hot values
+//	drops.go, usedids.go      dropping tables and indexes, and the request ids that outlive a table
+//	members.go, giveup.go     moving replicas, and going on without lost ones
+//	format.go                 raising the cluster's data format
+//	status.go, problems.go    what an operator is told; see also damage.go
 package catalog
 
 import (

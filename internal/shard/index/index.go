@@ -8,7 +8,7 @@
 //
 //	state      what is replicated; the other parts can only read it, and propose commands
 //	query      pages and lookups, on any replica
-//	ingest     the leader's: fetching changes, tokens, lag, leases and leave marks
+//	ingest     the leader's: fetching changes, tokens, lag, source leases and leave marks
 //	unique     the leader's: claims, and validating a unique build
 //	hotspot    the leader's: finding the values that need spreading, or relays
 //	topn       the ends of often-read values, in memory

@@ -120,7 +120,7 @@ func (l *leader) serveSource(req *shard.Request) {
 	}
 }
 
-// Prefetch knows of claims, and of queries whose first rows are not in memory.
+// Prefetch names the reads of a claim, and of a query whose first rows are not in memory.
 func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	if !l.started() {
 		return nil
@@ -216,9 +216,9 @@ type leaderEntries struct {
 	atBarrier int           // pages whose barrier has not yet passed
 }
 
-// Await lets the page be read, and its rows be checked, while its barrier is under way. That is sound because
-// a writer relies on a mark only after this leader's barrier, and on a spread only after this leader has applied it.
-// If the page's barrier passes, no later leader had done either when the query came, so the page lacked none.
+// Await lets the page be read, and its rows be checked, while its barrier is under way. The reply waits for the barrier.
+// A page could be wrong only by missing a mark or a spread that a writer relies on. This leader has all of its own.
+// And if the barrier passes, no later leader had been elected when the query came, so none had acknowledged any.
 func (v *leaderEntries) Await(req *shard.Request, positions []token.Position, read func()) {
 	if v.term.Now() < v.holdUntil && v.Lag() == freshness.Unknown {
 		v.term.After(time.Millisecond, func() { v.Await(req, positions, read) })

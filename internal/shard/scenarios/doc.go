@@ -12,5 +12,8 @@
 //	hot_test.go      spread values, coalesced queries and relays
 //	followers_test.go  pages, tokens and misses at a follower
 //	barrier_test.go  what must wait for a barrier
+//	logins_test.go   lookups that are answered from a unique index's entries
 //	builds_test.go   backfills, rebuilds and repairs (P6)
+//
+// The other files are named for the mishap that they stage.
 package scenarios

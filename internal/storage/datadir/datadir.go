@@ -8,6 +8,7 @@
 //	log/  data/     the Raft log and the storage engine, each with a label that names the store
 //	log.end         how far the Raft log has got
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
+//	INIT, HALTED    permission to bootstrap a cluster; why the store must not be served (permission.go)
 //
 // Joining writes the view, then makes the log and the data, and only then names
 // the cluster in the identity. So a crash leaves either a blank directory, of which

@@ -3,10 +3,10 @@
 // A disk cannot prove that it is not an old copy, but memory that outlived the process can: no backup
 // restores it. So a process that restarts on a machine that did not finds a marker that fits its
 // log, and goes on as plain Raft would. In any other case its replicas ask the others (package rejoin).
-// Losing a marker therefore costs time, and never an answer.
+// Losing a marker therefore costs time, and never an answer. The host makes that choice, in openLog.
 //
 // A marker is a small file on a file system in memory, named after the node's data directory and
-// locked while the node runs. It is mapped, so keeping it current costs one store for each sync.
+// locked while the node runs. It is mapped, so keeping it current costs one write to memory for each sync.
 package marker
 
 import (

@@ -1,6 +1,6 @@
 // Package ingest keeps an index shard's leader up with its sources, the base shards of its table.
 // It fetches their changes, makes them visible to queries at once, and logs them a little later, in batches.
-// It takes the chunks of a backfill too, and holds the leases and leave marks that let a page skip checking its rows.
+// It takes the chunks of a backfill too, and holds the source leases and leave marks that let a page skip checking its rows.
 // All that it owns lasts for one term.
 //
 // It promises that a wait for a token ends only when the visible entries reflect it (P3), that it trusts only rows
@@ -10,7 +10,7 @@
 //	queue.go      the way of a change from the network to the log, and the backlog
 //	visible.go    reading changes that are not yet logged
 //	waits.go      waiting for a token, for the present, or for the log
-//	freshness.go  lag and leases
+//	freshness.go  lag, source leases, and which rows are trusted
 //	marks.go      leave marks
 //	chunks.go     taking a backfill's chunks, and pacing their sources
 package ingest
@@ -71,12 +71,12 @@ type Ingester struct {
 	startedAt, announcedAt, saveAt time.Duration
 }
 
-// source is what the leader knows of one base shard. Its positions are LSNs of that shard.
+// source is what the leader knows of one base shard.
 //
 // Invariant: the logged checkpoint <= proposed <= received, and visible <= received.
 // No change in (proposed, received] has a mutation here.
 type source struct {
-	position int
+	position int // among the table's shards
 	shard    api.ShardID
 
 	received api.LSN // every change up to here has arrived

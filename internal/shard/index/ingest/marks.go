@@ -7,9 +7,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A leave mark says that a write may be about to remove an entry, or to outdate the record that it carries. It is not logged. It only limits what a
-// lease vouches for, and leases end with their leader's term, so it need last no longer. The source is told
-// which term that is, and grants a later one no lease until the marked attempt is decided (base/lease.go).
+// A leave mark says that a write may be about to remove an entry, or to outdate the record that it carries.
+//
+// It need not be logged. A mark only limits what a source lease vouches for, and a new leader here starts
+// with no leases. The source is told the term that has its mark, and grants a later term no lease until
+// the marked attempt is decided (base/lease.go).
 
 // Mark places a leave mark, and acknowledges it after a barrier. Without the barrier a later leader
 // might hold a lease already, from an earlier leader of the source, and would never hear of the mark.

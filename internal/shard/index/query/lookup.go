@@ -10,11 +10,14 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// After a barrier a unique value's owner is among its holders. An entry that carries its record, and that the
-// replica trusts, is that record as it is now, so it is the answer. Any other holder is only a hint, and its record is
-// read at its base shard. If none of them has the value, there was an instant during the call when nobody had it.
+// The holders of a unique value are the records that have an entry or a claim for it. After a barrier, the value's
+// owner is among them if it has one. There are three ways to an answer:
 //
-// A hit that a base shard has vouched for is right wherever its hint came from, and so needs no barrier here.
+//   - The only holder is a trusted entry that carries its record. After a barrier, that is the record as it is now.
+//   - A holder's record is read at its base shard, and has the value. That is right however
+//     stale the holder was, so it needs no barrier here, and a follower may do it.
+//   - No holder's record has the value, and the holders were read after a barrier.
+//     Then there was an instant during the call when nobody had it.
 
 func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 	afterBarrier := func() {

@@ -85,6 +85,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A replica that won an election and learned in the same turn that it was superseded or given up, began the term while it flushed the Raft that it was discarding. | Both messages must meet in one turn. An assertion caught it in a fresh schedule. | That last flush begins no term. | `TestAReplicaThatIsSupersededAsItWinsDoesNotLead` |
 | An index shard that had logged that it was lost fetched without a pause from any other source whose log was trimmed, until it was replaced. | The scenario trimmed one source. The simulation notices only if both shards are on one node. | Every such answer is followed by a pause. | `TestAnIndexThatHasFallenOffTwoChangeLogsStopsFetching` |
 | The checker ran out of time on correct histories with dozens of overlapping logins for one email. | No client had kept so many lookups open. | Reads with one answer are thinned and ordered in a way that changes no verdict. | `TestTheRulesForReadsChangeNoVerdict`, `TestManyOverlappingReadsAreSearchedToTheEnd` |
+| A node with a fast clock, whose round trips its peers refuse to time, went on reporting an outdated mean. Healthy peers compared themselves with that, and stayed sick for good. | The tests of sickness had clocks that differ, but none that drifts. About one schedule in 170 met it. | A node that has timed no trip in its last window reports none. | `TestANodeThatCanTimeNoTripMakesNoPeerLookSlow` |
 
 ## Found by the simulation
 

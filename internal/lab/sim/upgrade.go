@@ -92,6 +92,9 @@ func (p *process) upgradeIfStopped() {
 		if m := p.machine; p.host == nil { // It was replaying its log.
 			m.process, m.disk = nil, m.image()
 		}
+		if m := p.machine; m.releaseOf(m.disk.store).next { // It is a twin that hung while its copy was upgraded.
+			m.keepDown(m.upTo(time.Second/2), false)
+		}
 		p.machine.install(true)
 	} else if cause != nil {
 		panic(cause)

@@ -78,7 +78,10 @@ func (m *Monitor) Sick() bool { return m.sickness.sick }
 func (m *Monitor) stamp(heartbeat *wire.PeerHeartbeat, t *timing, now time.Duration) {
 	s := &m.sickness
 	heartbeat.Sick, heartbeat.Slow = s.sick, s.slow
-	heartbeat.RoundTripUs, heartbeat.SyncUs = uint32(max(s.own.roundTrip, s.mean.roundTrip).Microseconds()), uint32(max(s.own.sync, s.mean.sync).Microseconds())
+	heartbeat.SyncUs = uint32(max(s.own.sync, s.mean.sync).Microseconds())
+	if s.own.roundTrip > 0 { // The mean of a node that can time no trip is outdated, and would be held against its peers.
+		heartbeat.RoundTripUs = uint32(max(s.own.roundTrip, s.mean.roundTrip).Microseconds())
+	}
 	heartbeat.SentUs = uint64(now.Microseconds())
 	if t.sentAt != 0 && now >= t.untimedUntil {
 		heartbeat.EchoUs = uint64((t.sentAt + now - t.cameAt).Microseconds())
@@ -117,9 +120,14 @@ func (m *Monitor) judgeSelf(now time.Duration) {
 			ownTrips = append(ownTrips, window) // It has been held up for at least that long.
 		}
 		if p.heard {
-			theirTrips, theirSyncs = append(theirTrips, p.theirs.roundTrip), append(theirSyncs, p.theirs.sync)
+			theirSyncs = append(theirSyncs, p.theirs.sync)
+			if p.theirs.roundTrip > 0 {
+				theirTrips = append(theirTrips, p.theirs.roundTrip)
+			}
 			// Peers are in other zones, so this keeps to one zone. Of two that began together, the lower id goes on.
-			mayAct = mayAct && !(p.slow && (!s.slow || p.node < m.self))
+			if p.slow && (!s.slow || p.node < m.self) {
+				mayAct = false
+			}
 		}
 		p.heard, p.total, p.count = false, 0, 0
 	}

@@ -81,7 +81,8 @@ func paged(first string, read func(cursor string) (Page, error)) iter.Seq2[Row, 
 					return
 				}
 			}
-			if cursor = page.Cursor; cursor == "" {
+			cursor = page.Cursor
+			if cursor == "" {
 				return
 			}
 		}

@@ -40,7 +40,8 @@ func findBookmark(file *os.File, cluster uint64, table *api.Table, restart bool)
 
 // save gives up for good at its first failure.
 func (b *bookmark) save(at bulk.Position) error {
-	if b.At = at; b.path == "" {
+	b.At = at
+	if b.path == "" {
 		return nil
 	}
 	err := writeWhole(b.path, func(w io.Writer) error { return json.NewEncoder(w).Encode(b) })

@@ -78,7 +78,8 @@ func (r *remote) watchBuild(ctx context.Context, tableName, name string) error {
 	var index describe.Index
 	began, bar := time.Now(), progress.New(r.notes, "Building "+name, "rows")
 	failure := r.Table(tableName).Index(name).AwaitReady(ctx, func(status *api.IndexStatusReply) {
-		if index = describe.NewIndex(table, status); index.RowsTotal > 0 {
+		index = describe.NewIndex(table, status)
+		if index.RowsTotal > 0 {
 			bar.Set(int64(index.RowsScanned), int64(index.RowsTotal))
 		}
 	})

@@ -42,7 +42,8 @@ func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 			return place, nil
 		}
 		if refusal := grpcutil.FromStatus(err); refusal != nil {
-			if err = refusal; refusal.Code == api.Error_FORBIDDEN || refusal.Code == api.Error_INVALID {
+			err = refusal
+			if refusal.Code == api.Error_FORBIDDEN || refusal.Code == api.Error_INVALID {
 				return nil, fmt.Errorf("the cluster refuses this node: %w", refusal)
 			}
 		}

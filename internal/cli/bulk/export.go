@@ -47,7 +47,8 @@ func Export(ctx context.Context, cluster Cluster, table string, out io.Writer, p
 		}
 		records += int64(len(page.Records))
 		progress(records)
-		if req.Cursor = page.Cursor; len(req.Cursor) == 0 {
+		req.Cursor = page.Cursor
+		if len(req.Cursor) == 0 {
 			return nil
 		}
 	}

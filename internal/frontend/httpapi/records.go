@@ -84,7 +84,8 @@ type row struct {
 }
 
 func (r row) appendJSON(dst []byte) []byte {
-	if dst = r.record.AppendJSON(append(dst, `{"record":`...)); r.version != 0 {
+	dst = r.record.AppendJSON(append(dst, `{"record":`...))
+	if r.version != 0 {
 		dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(r.version), 10)
 	}
 	return append(dst, '}')
@@ -121,7 +122,8 @@ func (p page) appendFields(dst []byte) []byte {
 		}
 		dst = r.appendJSON(dst)
 	}
-	if dst = append(dst, ']'); p.cursor != "" {
+	dst = append(dst, ']')
+	if p.cursor != "" {
 		dst = strconv.AppendQuote(append(dst, `,"cursor":`...), p.cursor) // It is base64.
 	}
 	return dst

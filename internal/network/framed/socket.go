@@ -49,7 +49,8 @@ func (s *socket) writeKept() (done bool, err error) {
 		return true, nil
 	}
 	taken, err := s.TryWrite(s.kept)
-	if s.kept = s.kept[taken:]; len(s.kept) == 0 {
+	s.kept = s.kept[taken:]
+	if len(s.kept) == 0 {
 		s.kept = nil
 	}
 	return s.kept == nil, err

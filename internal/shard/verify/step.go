@@ -110,7 +110,8 @@ func (s *step) report(ctx context.Context, source api.ShardID, entry *wire.Diges
 	}
 	if s.Repair {
 		_, err := s.call(ctx, source, &wire.Request{Op: &wire.Request_Repair{Repair: &wire.Repair{Build: s.Build, Entry: entry}}})
-		if drift.Repaired = err == nil; err.GetCode() == api.Error_DUPLICATE {
+		drift.Repaired = err == nil
+		if err.GetCode() == api.Error_DUPLICATE {
 			drift.Refusal = "another record has the same unique value; change one of the two"
 		} else if err != nil {
 			return err

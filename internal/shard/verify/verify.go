@@ -93,7 +93,8 @@ func (w *walk) shards(ctx context.Context, ranges []*api.Range, checked *int64) 
 					return err
 				}
 				w.count(reply, checked)
-				if req.Cursor = reply.Cursor; len(req.Cursor) == 0 {
+				req.Cursor = reply.Cursor
+				if len(req.Cursor) == 0 {
 					return nil
 				}
 			}

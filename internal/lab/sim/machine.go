@@ -223,7 +223,8 @@ func (m *machine) crash(power bool) {
 	m.process, m.dark, m.disk = nil, power, m.image()
 	if power {
 		m.marker.Forget()
-		m.othersMayBeOld = m.othersMayBeOld || m != m.suspect
+		replacement := m.lostNode != 0 && m.disk.node != m.lostNode
+		m.othersMayBeOld = m.othersMayBeOld || m != m.suspect || replacement
 	}
 	for _, other := range m.machines {
 		if q, l := other.process, &m.links[other.number]; q != nil && !power && l.cut == 0 {

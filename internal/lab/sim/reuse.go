@@ -308,8 +308,13 @@ func (v *visitor) holdUpAcrossDrop(req *api.WriteRequest) {
 	})
 }
 
+// refreshWith asks another machine if the home is lost for good, as the real client would.
 func (v *visitor) refreshWith(percent int) {
-	if p := v.home.process; p != nil && p.host.View().Version > v.seen.Version && v.chance(percent) {
+	p := v.home.process
+	if running := v.processes(); p == nil && v.healed && len(running) > 0 {
+		p = running[0]
+	}
+	if p != nil && p.host.View().Version > v.seen.Version && v.chance(percent) {
 		v.seen = p.host.View()
 	}
 }
@@ -321,7 +326,7 @@ type locator func(*api.Table) (api.ShardID, *api.Error)
 func (v *visitor) call(req *wire.Request, locate locator, record recorder, done func(*wire.Reply, error)) {
 	began := v.now
 	sinceBegan := func(call history.Call, req *wire.Request, reply *wire.Reply, err error) *history.Op {
-		call.Sent = began // Its shard was chosen then.
+		call.Sent = min(call.Sent, began) // Its shard was chosen then. A logged refusal may be older still.
 		return record(call, req, reply, err)
 	}
 	refuse := func(err *api.Error) {

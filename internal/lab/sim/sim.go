@@ -112,7 +112,7 @@ type world struct {
 	// lostNode is the store that this act has lost for good, or 0.
 	lostNode api.NodeID
 	givingUp bool
-	// othersMayBeOld says that a machine other than the suspect has lost its marker in this act.
+	// othersMayBeOld says that a store other than the suspect's first has lost its marker in this act.
 	othersMayBeOld bool
 	// onRemoval, unless nil, is called when the catalog's leader next applies the removal of a member.
 	onRemoval func(leader *machine)

@@ -151,14 +151,14 @@ func TestANodeThatIsSlowWheneverItLeadsRestsEverLonger(t *testing.T) {
 // Its peers stop echoing the node with the fast clock, so all that it knows of round trips is from before they grew.
 func TestANodeThatCanTimeNoTripMakesNoPeerLookSlow(t *testing.T) {
 	w := newWard(3)
-	w.expect(t, 5*time.Second)
+	w.expect(t, 4*usualWindows*window)
 	for i := range 2000 {
 		if i == 200 {
 			for _, p := range w.nodes {
-				p.delay = 4 * time.Millisecond
+				p.delay = 8 * time.Millisecond
 			}
 		}
-		w.nodes[2].skew += 2 * time.Millisecond
+		w.nodes[2].skew += 3 * time.Millisecond
 		if sick := w.run(10 * time.Millisecond); len(sick) > 0 {
 			t.Fatalf("at %v, nodes %v are sick", w.now, sick)
 		}

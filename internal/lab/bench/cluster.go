@@ -38,6 +38,7 @@ type ClusterOptions struct {
 	NodeFlags []string         `json:"node_flags,omitempty"`
 	Layout    quillmart.Layout `json:"layout"`
 	TLS       bool             `json:"tls,omitempty"`
+	HTTP      bool             `json:"http,omitempty"`
 	ShareCPUs bool             `json:"share_cpus,omitempty"`
 	// MemoryCap, unless 0, is a node's memory with its page cache. Only a Cgroup holds the latter to it.
 	MemoryCap int64  `json:"memory_cap,omitempty"`
@@ -59,6 +60,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this directory (default: a temporary one)")
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
+	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
 	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes two or more)")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
@@ -79,9 +81,10 @@ type Cluster struct {
 	others []*client.Client
 	shop   quillmart.Shop
 	// local is nil if somebody else runs the nodes.
-	local *local.Cluster
-	urls  []string
-	web   *http.Client
+	local  *local.Cluster
+	urls   []string
+	web    *http.Client
+	apiKey string
 }
 
 // Run starts or dials a cluster, loads it, runs a scenario and prints the result.
@@ -183,6 +186,7 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 		}
 	}
 	c.TLS, c.web = config.TLS != nil, &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS.Clone()}}
+	c.apiKey = config.APIKey
 	c.client, err = client.Dial(ctx, config)
 	if err != nil {
 		return err
@@ -230,8 +234,15 @@ func (c *Cluster) prepare(ctx context.Context) error {
 		c.Meter = &usage.Remote{} // the first part meters the nodes for all
 	}
 	var shops []traffic.Store
+	// Each request that is under way needs a connection, so the clients share theirs.
+	transport := c.web.Transport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = c.MaxInFlight
 	for _, other := range c.others {
-		shops = append(shops, quillmart.Shop{Cluster: other})
+		shop := quillmart.Shop{Cluster: other}
+		if c.HTTP {
+			shop.Cluster = httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}
+		}
+		shops = append(shops, shop)
 	}
 	if err := c.Prepare(ctx, c.shop, shops...); err != nil {
 		return err

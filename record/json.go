@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -47,9 +48,17 @@ func ValueFromJSON(text []byte) (Value, error) {
 
 type parser struct{ *jsontext.Decoder }
 
+// decoders are reused, since making one costs about as much as parsing a small document.
+var decoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+
+var noText = bytes.NewReader(nil)
+
 func parse(text []byte, read func(parser) ([]byte, error)) ([]byte, error) {
+	p := parser{decoders.Get().(*jsontext.Decoder)}
+	defer decoders.Put(p.Decoder)
+	defer p.Reset(noText) // An idle decoder must not keep the text alive.
 	// Check finds repeated names for less.
-	p := parser{jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))}
+	p.Reset(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
 	out, err := read(p)
 	if err == nil {
 		if _, end := p.ReadToken(); !errors.Is(end, io.EOF) {

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"strconv"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -36,9 +38,18 @@ type deleteBody struct {
 }
 
 type writeReply struct {
-	Version api.LSN    `json:"version"`
-	Token   string     `json:"token"`
-	Record  record.Doc `json:"record,omitzero"`
+	version api.LSN
+	token   string
+	record  record.Doc
+}
+
+func (r writeReply) appendJSON(dst []byte) []byte {
+	dst = strconv.AppendUint(append(dst, `{"version":`...), uint64(r.version), 10)
+	dst, _ = jsontext.AppendQuote(append(dst, `,"token":`...), r.token) // It fails only for invalid UTF-8.
+	if r.record != nil {
+		dst = r.record.AppendJSON(append(dst, `,"record":`...))
+	}
+	return append(dst, '}')
 }
 
 func (s server) put(ctx context.Context, t target, b putBody) (writeReply, error) {

@@ -60,9 +60,12 @@ func public(err error, otherwise api.Error_Code) *api.Error {
 	return api.Errorf(otherwise, "%v", err)
 }
 
-// An appender writes itself as JSON. Pages do, since reflection and validation
-// took three times as long as their records.
+// An appender writes itself as JSON. The replies to reads and writes of records do,
+// since reflection and validation took three times as long as their records.
 type appender interface{ appendJSON(dst []byte) []byte }
+
+// All replies share these header values.
+var jsonType, noSniffing = []string{"application/json"}, []string{"nosniff"}
 
 func send(w http.ResponseWriter, status int, reply any) {
 	buffer := bufpool.Pool.Get(usualReplyBytes)
@@ -76,9 +79,9 @@ func send(w http.ResponseWriter, status int, reply any) {
 		panic(http.ErrAbortHandler)
 	}
 	body = append(body, '\n')
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	w.Header().Set("X-Content-Type-Options", "nosniff")
+	header := w.Header()
+	header["Content-Type"], header["X-Content-Type-Options"] = jsonType, noSniffing
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	w.WriteHeader(status)
 	_, _ = w.Write(body)
 }

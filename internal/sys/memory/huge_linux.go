@@ -2,6 +2,7 @@ package memory
 
 import (
 	"runtime"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -20,11 +21,20 @@ type hugePages struct {
 // in the TLB is dear on a virtual machine. It has the heap reserve address space,
 // untouched, and marks that.
 func reserveHugePages(memory int64) hugePages {
-	reserved := make([]byte, min(memory, 16<<30))
+	reserved := untouched(int(min(memory, 16<<30)))
 	_ = unix.Madvise(reserved, unix.MADV_HUGEPAGE) // It is only advice.
 	pages := hugePages{uintptr(unsafe.Pointer(&reserved[0])), int64(len(reserved)) * 3 / 4}
 	runtime.GC()
 	return pages
+}
+
+// untouched allocates without clearing. If the first page of an allocation has been used
+// before, make clears all of it, and the kernel must then supply every page.
+func untouched(size int) []byte {
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(b.String()), size)
 }
 
 // touch has the kernel supply the first so many bytes. That

@@ -1076,7 +1076,9 @@ type Index struct {
 	// until it is ready itself.
 	Rebuild bool `protobuf:"varint,8,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// One of its shards has lost its majority for good, so it is about to be rebuilt.
-	Incomplete bool   `protobuf:"varint,30,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,30,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// It was replaced before it was ready, so its shards may still be saying that the index is not.
+	Unfinished bool   `protobuf:"varint,31,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	Failure    string `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The first few records that made a build fail.
 	Duplicates    []*Duplicate   `protobuf:"bytes,10,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
@@ -1174,6 +1176,13 @@ func (x *Index) GetRebuild() bool {
 func (x *Index) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
+	}
+	return false
+}
+
+func (x *Index) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
 	}
 	return false
 }
@@ -1684,7 +1693,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x10case_insensitive\x18\x06 \x01(\bR\x0fcaseInsensitive\x12\x16\n" +
 	"\x06shards\x18\a \x01(\rR\x06shards\x12!\n" +
 	"\fno_spreading\x18\b \x01(\bR\vnoSpreading\x12\"\n" +
-	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\xc9\x04\n" +
+	"\rcheck_on_read\x18\t \x01(\bR\vcheckOnRead\"\xe9\x04\n" +
 	"\x05Index\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -1698,7 +1707,10 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\arebuild\x18\b \x01(\bR\arebuild\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x1e \x01(\bR\n" +
-	"incomplete\x12\x18\n" +
+	"incomplete\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x1f \x01(\bR\n" +
+	"unfinished\x12\x18\n" +
 	"\afailure\x18\t \x01(\tR\afailure\x128\n" +
 	"\n" +
 	"duplicates\x18\n" +

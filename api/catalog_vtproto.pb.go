@@ -307,6 +307,7 @@ func (m *Index) CloneVT() *Index {
 	r.Paused = m.Paused
 	r.Rebuild = m.Rebuild
 	r.Incomplete = m.Incomplete
+	r.Unfinished = m.Unfinished
 	r.Failure = m.Failure
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*Range, len(rhs))
@@ -1035,6 +1036,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		}
 	}
 	if this.Incomplete != that.Incomplete {
+		return false
+	}
+	if this.Unfinished != that.Unfinished {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2007,6 +2011,18 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unfinished {
+		i--
+		if m.Unfinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Incomplete {
 		i--
 		if m.Incomplete {
@@ -2842,6 +2858,9 @@ func (m *Index) SizeVT() (n int) {
 		}
 	}
 	if m.Incomplete {
+		n += 3
+	}
+	if m.Unfinished {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5372,6 +5391,26 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unfinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -219,7 +219,8 @@ type Error struct {
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With NOT_LEADER: the node that leads, if known.
 	Leader NodeID `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The refusal is in the shard's log, so it is final for every try of this request id.
+	// The refusal is in the shard's log, or follows from it, so it is final for every try of this request id.
+	// With INDEX_NOT_READY to a query: no copy of the catalog can know better.
 	Logged bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
 	// With NOT_CURRENT.
 	LagMs *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`

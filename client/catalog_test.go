@@ -32,6 +32,49 @@ func TestCopyIsRefreshedBeforeItRefuses(t *testing.T) {
 	wantError(t, err, nil)
 }
 
+func TestQueriesToAnUnfinishedIndexLeaveTheCatalogAlone(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Tables[0].Indexes[1].State = api.Index_BUILDING
+	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return refusal(api.Error_INDEX_NOT_READY, true) }
+	c := f.dial(patient)
+	const queries = 200
+	for range queries {
+		_, err := c.Query(t.Context(), query("x"))
+		wantError(t, err, ErrIndexNotReady)
+	}
+	f.with(func() {
+		// A machine that stands still may have the client give up on the shard now and then.
+		if f.freshReads > queries/20 {
+			t.Errorf("the catalog was read %d times", f.freshReads)
+		}
+	})
+}
+
+func TestOnlyAShardsFinalWordReplacesTheCatalogs(t *testing.T) {
+	for name, word := range map[string]*api.NativeReply{
+		"its node is behind": refusal(api.Error_INDEX_NOT_READY, false),
+		"it is gone":         refusal(api.Error_SHARD_GONE, false),
+		"it is silent":       nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFake(t)
+			f.catalog.Tables[0].Indexes[1].State = api.Index_BUILDING
+			f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+				if req.CatalogVersion > 1 {
+					return served(node)
+				} else if word == nil {
+					return nil
+				}
+				return word.CloneVT()
+			}
+			c := f.dial(patient)
+			f.alter(func(d *api.Delta) { d.Tables[0].Indexes[1].State = api.Index_READY })
+			_, err := c.Query(t.Context(), query("x"))
+			wantError(t, err, nil)
+		})
+	}
+}
+
 func TestWhileTheCatalogIsDown(t *testing.T) {
 	f := newFake(t)
 	f.catalog.Tables[0].Indexes[1].State = api.Index_BUILDING

@@ -86,6 +86,8 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | An index shard that had logged that it was lost fetched without a pause from any other source whose log was trimmed, until it was replaced. | The scenario trimmed one source. The simulation notices only if both shards are on one node. | Every such answer is followed by a pause. | `TestAnIndexThatHasFallenOffTwoChangeLogsStopsFetching` |
 | The checker ran out of time on correct histories with dozens of overlapping logins for one email. | No client had kept so many lookups open. | Reads with one answer are thinned and ordered in a way that changes no verdict. | `TestTheRulesForReadsChangeNoVerdict`, `TestManyOverlappingReadsAreSearchedToTheEnd` |
 | A node with a fast clock, whose round trips its peers refuse to time, went on reporting an outdated mean. Healthy peers compared themselves with that, and stayed sick for good. | The tests of sickness had clocks that differ, but none that drifts. About one schedule in 170 met it. | A node that has timed no trip in its last window reports none. | `TestANodeThatCanTimeNoTripMakesNoPeerLookSlow` |
+| If a table was created again with other key fields, a retry got `invalid`, which says that nothing was written, although the old table may have taken its first try. | The client refused it before any shard saw its id, and the documents excused that. | The retry goes to a shard, which has the digest of the old table's ids. It is `invalid` only if that does not hold it. | `TestHTTP`, "a retry to a table with another key" |
+| Now and then a node took all of its `--memory`, up to 16 GiB, as it started. It reserves address space by one large allocation, and Go clears all of that if its first page has been used before. | It hit 4 starts of 120, and showed only as a benchmark's peak memory. | The allocation is not cleared: 0 starts of 120. | `TestAReservationTakesNoMemoryThoughItBeginsInUsedPages` |
 
 ## Found by the simulation
 

@@ -42,7 +42,7 @@ All on one machine of 32 cores, with a load of 35 to 85 from other work, before 
 
 So the outage is thirty times cheaper, a call between shards costs 0.1 µs more, and the rest is within the noise. We had expected HTTP to gain from not dialling itself, and cannot show that it does:
 only a third of those requests are local. `BenchmarkWrite` was 5% slower at first, until the table of links was read without a lock.
-One run of `bench steady` after the change reported a peak of 17 GiB, where the other five had 2.3. Its CPU and latency were ordinary, and we have no explanation.
+One run of `bench steady` after the change reported a peak of 17 GiB, where the other five had 2.3. Its CPU and latency were ordinary, since the cause was in how a node starts ([bugs](bugs.md)).
 
 The code is not shorter. The router has 1,000 lines and its two drivers in the product 700, where the two old searches had 970 together.
 
@@ -62,7 +62,4 @@ Now it is cut from half of the nodes, and often refused by them. That bug also n
 
 Writing the rules in one place showed a gap. A first try's *logged refusal* ended a write while a retry under the caller's own id was still out, though only a success was known to need a tombstone then. Now both do.
 
-## Not done
-
-A query to an unfinished index still reads the catalog, though all of a client's share at most 100 reads a second. Asking the index shard instead is not enough:
-it goes by its node's copy, and could say "not ready" after `status` has said "ready".
+Queries to an unfinished index, and the cost of HTTP, have notes of their own: [unfinished-indexes](unfinished-indexes.md) and [http-cost](http-cost.md).

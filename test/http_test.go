@@ -18,6 +18,7 @@ func TestHTTP(t *testing.T) {
 	c.run("records", httpRecords)
 	c.run("values", httpValues)
 	c.run("retries", httpRetries)
+	c.run("a retry to a table with another key", httpRetryAfterTheKeyChanged)
 	c.run("scans", httpScans)
 	c.run("queries", httpQueries)
 	c.run("unique values", httpUniqueValues)
@@ -223,6 +224,23 @@ func httpPaths(c curl) {
 	c.refused(c.do("POST people/update", `{"key": {"id": 1}, "remove": ["profile.email"]}`), "400 invalid", "top-level")
 	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"profile.email": "a@x"}`)), "[[1]]")
 	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"profile": {"email": "a@x"}}, "filter": [{"field": "profile.age", "op": "gt", "value": 30}]`)), "[[1]]")
+}
+
+func httpRetryAfterTheKeyChanged(c curl) {
+	writes := map[string]string{"put": `"record": {"a": 1}`, "update": `"key": {"a": 2}, "set": {"n": 1}`, "delete": `"key": {"a": 3}`}
+	c.ok("PUT rekeyed", `{"key": ["a"], "shards": 3}`)
+	c.ok("POST rekeyed/put", `{"record": {"a": 2}}`)
+	c.ok("POST rekeyed/put", `{"record": {"a": 3}}`)
+	for op, body := range writes {
+		c.ok("POST rekeyed/"+op, `{%s, "request_id": %q}`, body, op)
+	}
+	c.ok("DELETE rekeyed", "")
+	c.ok("PUT rekeyed", `{"key": ["b"], "shards": 2}`)
+	for op, body := range writes {
+		retry := func(id string) string { return fmt.Sprintf(`{%s, "request_id": %q, "retry": true}`, body, id) }
+		c.refused(c.do("POST rekeyed/"+op, retry(op)), "504 outcome_unknown", "created again")
+		c.refused(c.do("POST rekeyed/"+op, retry("unused")), "400 invalid", "key")
+	}
 }
 
 func httpBuilds(c curl) {

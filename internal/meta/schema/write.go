@@ -78,54 +78,69 @@ func appendValue(dst []byte, v record.Value, foldCase bool) ([]byte, error) {
 // WriteKey checks all of a write that does not depend on the stored record,
 // and returns the encoded key that it is for.
 func WriteKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
+	if err := CheckWrite(w); err != nil {
+		return nil, err
+	}
+	if w.Op == api.WriteRequest_PUT {
+		return Key(table, w.Fields)
+	}
+	key, err := ExactKey(table, w.Key)
+	if err == nil && w.Op == api.WriteRequest_UPDATE {
+		err = checkKeyStays(table, w)
+	}
+	return key, err
+}
+
+// CheckWrite refuses a write that no table would take.
+func CheckWrite(w *api.WriteRequest) error {
 	switch {
 	case w == nil:
-		return nil, invalid("the write is empty")
+		return invalid("the write is empty")
 	case len(w.ProtoReflect().GetUnknown()) > 0:
-		return nil, invalid("the write asks for something that this version of Ledgerline does not know")
+		return invalid("the write asks for something that this version of Ledgerline does not know")
 	case len(w.RequestId) > MaxRequestIDBytes:
-		return nil, invalid("request_id is too long: it may have at most %d bytes", MaxRequestIDBytes)
+		return invalid("request_id is too long: it may have at most %d bytes", MaxRequestIDBytes)
 	case w.Retry && len(w.RequestId) == 0:
-		return nil, invalid("retry needs the request_id of the earlier try")
+		return invalid("retry needs the request_id of the earlier try")
 	case w.IfAbsent && w.IfVersion != nil:
-		return nil, invalid("if_absent and if_version cannot both hold: give one")
+		return invalid("if_absent and if_version cannot both hold: give one")
 	}
 	switch w.Op {
 	case api.WriteRequest_PUT:
 		if len(w.Key)+len(w.Remove) > 0 {
-			return nil, invalid("a put takes a record, and no key or remove")
+			return invalid("a put takes a record, and no key or remove")
 		}
 		if err := record.Check(w.Fields); err != nil {
-			return nil, within("record", err)
+			return within("record", err)
 		}
-		return Key(table, w.Fields)
+		return nil
 	case api.WriteRequest_UPDATE:
-		key, err := ExactKey(table, w.Key)
-		if err == nil {
-			err = checkUpdate(table, w)
-		}
-		return key, err
+		return checkUpdate(w)
 	case api.WriteRequest_DELETE:
 		if len(w.Fields)+len(w.Remove) > 0 {
-			return nil, invalid("a delete takes a key, and no fields or remove")
+			return invalid("a delete takes a key, and no fields or remove")
 		}
-		return ExactKey(table, w.Key)
+		return nil
 	default:
-		return nil, invalid("unknown op %d", w.Op)
+		return invalid("unknown op %d", w.Op)
 	}
 }
 
-func checkUpdate(table *api.Table, w *api.WriteRequest) error {
+// checkKeyStays allows setting a key field to what it is, so that a caller can pass a whole struct.
+func checkKeyStays(table *api.Table, w *api.WriteRequest) error {
+	for _, name := range table.Key {
+		was, _ := record.Doc(w.Key).Get(name)
+		if v, ok := record.Doc(w.Fields).Get(name); ok && !sameKey(v, was) || slices.Contains(w.Remove, name) {
+			return invalid("an update cannot change or remove the key field %q: put a new record and delete this one", name)
+		}
+	}
+	return nil
+}
+
+func checkUpdate(w *api.WriteRequest) error {
 	set := record.Doc(w.Fields)
 	if err := record.Check(set); err != nil {
 		return within("set", err)
-	}
-	// Setting a key field to what it is lets a caller pass a whole struct.
-	for _, name := range table.Key {
-		was, _ := record.Doc(w.Key).Get(name)
-		if v, ok := set.Get(name); ok && !sameKey(v, was) || slices.Contains(w.Remove, name) {
-			return invalid("an update cannot change or remove the key field %q: put a new record and delete this one", name)
-		}
 	}
 	if len(w.Remove) == 0 {
 		return nil

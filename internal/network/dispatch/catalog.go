@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -143,14 +144,19 @@ func (d *Dispatcher) runRefreshes() {
 }
 
 // resolve calls find with the copy. A refusal might only show that the copy is
-// behind, so it counts when find repeats it after a refresh. If the catalog is
-// down the copy still decides, except that it cannot prove something absent.
+// behind, so it counts when find repeats it after a refresh, or when a shard
+// confirms it (unfinished.go). If the catalog is down the copy still decides,
+// except that it cannot prove something absent.
 func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(*topology.View) error) *api.Error {
-	if find(d.View()) == nil {
+	err := find(d.View())
+	if err == nil {
 		return nil
 	}
+	if u, ok := errors.AsType[*unfinished](err); ok && d.confirm(ctx, deadline, u) {
+		return asError(err)
+	}
 	stale := d.awaitRefresh(ctx, deadline)
-	err := find(d.View())
+	err = find(d.View())
 	if err == nil {
 		return nil
 	}
@@ -188,8 +194,12 @@ func (d *Dispatcher) readyIndex(view *topology.View, tableName, name string) (*a
 	case index.State != api.Index_READY:
 		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built; query it once it is ready", name)
 	default:
-		return index, d.indexes.get(index.Build, func() *schema.Index { return schema.NewIndex(table, index.Definition) }), nil
+		return index, d.compiled(table, index), nil
 	}
+}
+
+func (d *Dispatcher) compiled(table *api.Table, index *api.Index) *schema.Index {
+	return d.indexes.get(index.Build, func() *schema.Index { return schema.NewIndex(table, index.Definition) })
 }
 
 // ExpectReady brings the copy up to an index that is known to be ready, or it would call that unready if the catalog went down.

@@ -6,6 +6,7 @@
 //
 //	records.go, scan.go  the calls, and the shard of each
 //	catalog.go           the copy of the catalog
+//	unfinished.go        queries to an index that is being built
 //	call.go              one call, on its caller's goroutine
 //	stripe.go            a router, with its lock and its timer
 //	link.go              the connection to a node, and whether that is alive

@@ -29,6 +29,10 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 			return target{}, err
 		}
 		key, err := schema.WriteKey(table, req)
+		if err != nil && req.Retry && schema.CheckWrite(req) == nil {
+			// An earlier try may have fitted a dropped table of this name. Any shard knows whether that one took it.
+			return target{shard: table.Ranges[0].Shard}, nil
+		}
 		return recordShard(table, key), err
 	})
 	return reply.GetWrite(), err
@@ -57,7 +61,7 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		index, compiled, err := d.readyIndex(view, req.Table, req.Index)
 		if err != nil {
-			return target{}, err
+			return target{}, d.withWitness(view, req, err)
 		}
 		value, err := compiled.Value(req.Match)
 		bucket := 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -63,6 +64,17 @@ func (m *machine) usedBeforeDrop(request []byte, retry bool) *api.Error {
 	}
 	return api.Errorf(api.Error_INVALID, "table %q has been dropped and created again, and the old one may have taken a write under this request id; "+
 		"to write to the new one, use a new id", m.table.Name)
+}
+
+// refuseMisfit answers a retry that this table cannot take, as when it lacks the key fields. That is
+// final for its other tries too, unless a dropped table, whose key may have been another, may have taken one.
+func (l *leader) refuseMisfit(req *shard.Request, op *api.WriteRequest, misfit *api.Error) {
+	if used := l.usedBeforeDrop(requestOf(op.RequestId, nil), true); used != nil {
+		req.Fail(used)
+		return
+	}
+	// Without a barrier, this table might itself be the dropped one.
+	l.term.Barrier(req, func() { req.Fail(&api.Error{Code: misfit.Code, Message: misfit.Message, Logged: true}) })
 }
 
 // holds needs a set whose lists are sorted.

@@ -57,6 +57,10 @@ func (w *write) intend(e *wire.Mutation) {
 
 func (l *leader) write(req *shard.Request, op *api.WriteRequest) {
 	key, err := schema.WriteKey(l.table, op)
+	if err != nil && op.GetRetry() {
+		l.refuseMisfit(req, op, shard.AsError(err))
+		return
+	}
 	if err := l.owns(key, err); err != nil {
 		req.Fail(err)
 		return

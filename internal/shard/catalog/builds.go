@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -42,7 +44,7 @@ func (l *leader) tendBuild(e *edit, t *api.Table, x *api.Index) {
 	case api.Index_BUILDING, api.Index_READY:
 		l.tendKept(e, t, x)
 	case api.Index_FAILED:
-		if len(x.Ranges) > 0 && len(l.roll.heard.behind(l.ahead, t)) == 0 {
+		if len(x.Ranges) > 0 && len(l.roll.heard.buildDropAwaits(l.ahead, t, x)) == 0 {
 			e.removeShards(x.Ranges)
 			e.index(t.Id, x.Build).Ranges = nil
 		}
@@ -74,7 +76,7 @@ func (l *leader) tendKept(e *edit, t *api.Table, x *api.Index) {
 		next := l.setState(e, t, x, api.Index_FAILED)
 		next.Failure = "several records share a value of this unique index; change or delete them, then create the index again"
 		next.Duplicates = duplicates[:min(len(duplicates), api.MaxListed)]
-	case covered:
+	case covered && !mayBeDenied(t, x):
 		l.setState(e, t, x, api.Index_READY)
 	}
 }
@@ -107,7 +109,8 @@ func (l *leader) unindexable(t *api.Table, x *api.Index) (found []*api.Unindexab
 // one command, so no base shard is ever without a unique index's rule.
 func (l *leader) rebuild(e *edit, t *api.Table, old *api.Index, reports []*wire.Report) {
 	l.term.Log().Warn("index has fallen off a change log; rebuilding it", "table", t.Name, "index", old.Name)
-	l.setState(e, t, old, api.Index_DROPPING)
+	replaced := l.setState(e, t, old, api.Index_DROPPING)
+	replaced.Unfinished = old.State != api.Index_READY
 	x := &api.Index{
 		Name: old.Name, Definition: old.Definition, State: api.Index_BUILDING, Paused: old.Paused,
 		Frozen: spreads(old, reports), Rebuild: old.Rebuild || old.State == api.Index_READY,
@@ -121,6 +124,11 @@ func (l *leader) rebuild(e *edit, t *api.Table, old *api.Index, reports []*wire.
 // hears of, so the old one must by then have stopped answering "not found".
 func heldBack(t *api.Table, x *api.Index) bool {
 	return x.Rebuild && x.Definition.Unique && len(topology.Replaced(t, x)) > 0
+}
+
+// mayBeDenied reports whether a shard of an earlier build may still tell clients, on its own word, that the index is not ready.
+func mayBeDenied(t *api.Table, x *api.Index) bool {
+	return slices.ContainsFunc(topology.Replaced(t, x), (*api.Index).GetUnfinished)
 }
 
 func (l *leader) setState(e *edit, t *api.Table, x *api.Index, state api.Index_State) *api.Index {

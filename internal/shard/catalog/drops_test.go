@@ -189,3 +189,32 @@ func TestAShardThatIsGivenUpNoLongerHoldsUpADrop(t *testing.T) {
 	giveUp(w.view().Shard(2).Members)
 	w.do(drop)
 }
+
+// A shard that has not heard of its build's end tells clients that the index is not ready, and they believe it.
+func TestAnIndexIsNotReadyWhileAShardOfAnUnfinishedBuildMayDenyIt(t *testing.T) {
+	for name, end := range map[string]func(*wire.IndexReport){
+		"FAILED":            func(r *wire.IndexReport) { r.Duplicates = []*api.Duplicate{{}} },
+		"DROPPING BUILDING": func(r *wire.IndexReport) { r.Lost = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldWithOrders(t, 5)
+			w.tamper = func(s *api.Shard, r *wire.Report) {
+				if s.Build == 1 {
+					r.Index.Covered, r.Index.Retired = false, false
+					end(r.Index)
+				}
+			}
+			w.do(w.createIndex(true))
+			w.until("the build's end", func() bool { return w.states() == name })
+			w.run(time.Minute)
+			w.ask(w.createIndex(true))
+			w.run(time.Minute)
+			if w.states() != name {
+				t.Fatalf("the builds are %s", w.states())
+			}
+			w.release()
+			w.do(w.createIndex(true))
+			w.settlesAt("READY")
+		})
+	}
+}

@@ -67,6 +67,20 @@ func TestChangesOlderThanAChunkDoNotUndoIt(t *testing.T) {
 	s.expect(orders.shard().Stored('e') == 1, "an old entry is left over")
 }
 
+// Once the shard has done its part the catalog may say "ready", and the shard's node may be the last to hear.
+func TestARefusalIsFinalOnlyWhileTheShardHoldsUpTheBuild(t *testing.T) {
+	s := begin(t)
+	s.open("ann", 1).succeeds()
+	unfinished := s.Hold(of(s.home("bob"), sent(scanDone)))
+	orders := s.startBuild(openOrders())
+	s.Run(time.Second)
+	s.expect(orders.list().gets(api.Error_INDEX_NOT_READY).reply.Error.Logged, "the client must read the catalog")
+
+	unfinished.Release()
+	s.RunUntil(orders.covered)
+	s.expect(!orders.list().gets(api.Error_INDEX_NOT_READY).reply.Error.Logged, "the shard speaks for the catalog")
+}
+
 func TestAnIndexRefusesQueriesUntilItCoversEverySource(t *testing.T) {
 	s := begin(t)
 	s.open("ann", 1).succeeds()

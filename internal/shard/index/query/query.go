@@ -91,13 +91,7 @@ func (s *Server) follower() bool { return s.hotspots == nil }
 func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	catalog := s.env.View()
 	if err := s.state.Refusal(catalog); err != nil {
-		if err.Code == api.Error_INDEX_NOT_READY && catalog.Version < req.CatalogVersion && !req.Answered() {
-			// The caller has heard that the index is ready, and this node soon will.
-			req.Late = func() *api.Error { return err }
-			s.env.After(catalogPause, func() { s.Serve(req, q) })
-		} else {
-			req.Fail(err)
-		}
+		s.refuse(req, q, err)
 		return
 	}
 	p, err := newPlan(s.state, catalog, q)
@@ -112,6 +106,29 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", s.state.ID))
 	default:
 		s.serveValue(req, q, p)
+	}
+}
+
+// refuse answers a query to a shard that does not serve.
+func (s *Server) refuse(req *shard.Request, q *api.QueryRequest, err *api.Error) {
+	req.Late = func() *api.Error { return err }
+	switch catalog := s.env.View(); {
+	case req.GetQuery() != nil && !req.Answered() && s.state.HoldsUpBuild(catalog):
+		// A refusal that is final spares the client a read of the catalog.
+		s.env.Barrier(req, func() {
+			req.Late = nil
+			if !s.state.HoldsUpBuild(s.env.View()) {
+				s.Serve(req, q)
+				return
+			}
+			err.Logged = true
+			req.Fail(err)
+		})
+	case err.Code == api.Error_INDEX_NOT_READY && catalog.Version < req.CatalogVersion && !req.Answered():
+		// The caller may have heard that the index is ready, and this node soon will.
+		s.env.After(catalogPause, func() { s.Serve(req, q) })
+	default:
+		req.Fail(err)
 	}
 }
 

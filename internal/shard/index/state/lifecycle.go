@@ -32,6 +32,12 @@ func (s *State) Leaving(catalog *topology.View) bool {
 	return catalog.Shard(s.ID) != nil && (x == nil || x.State != api.Index_BUILDING && x.State != api.Index_READY)
 }
 
+// HoldsUpBuild reports whether the index cannot be ready because of this shard. After a barrier that is so whatever
+// the age of the copy: the catalog waits until the shard has logged that it is validated or, for a later build, retired.
+func (s *State) HoldsUpBuild(catalog *topology.View) bool {
+	return !s.Validated() && !s.Retired() && !s.Lost() && s.Listed(catalog).GetState() == api.Index_BUILDING
+}
+
 // Refusal says why the shard answers no queries, or is nil (P6).
 // It needs the catalog, which alone knows whether the build's other shards are complete too.
 func (s *State) Refusal(catalog *topology.View) *api.Error {

@@ -1,0 +1,52 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// A copy that says "being built" may be behind, and the caller may have heard "ready" from elsewhere. But a build can
+// take hours, and the catalog must not be read for each of its queries. So the query goes to its shard, as it will once
+// the index is ready. While that shard's own part is incomplete, the index cannot be ready, and the shard says so.
+// Only after that, or if the shard is silent, is the catalog asked.
+
+// confirmTimeout is how long a shard is waited for before the catalog is asked instead.
+const confirmTimeout = 500 * time.Millisecond
+
+// unfinished is the copy's refusal of a query, with the shard that can confirm it.
+type unfinished struct {
+	error
+	query *api.QueryRequest
+	shard api.ShardID
+}
+
+func (u *unfinished) Unwrap() error { return u.error }
+
+// withWitness adds the query's shard to a refusal, if the reason is that the index is being built.
+func (d *Dispatcher) withWitness(view *topology.View, req *api.QueryRequest, refusal error) error {
+	table := view.TableNamed(req.Table)
+	index := topology.IndexNamed(table, req.Index)
+	if index.GetState() != api.Index_BUILDING || table.Dropping || len(index.Ranges) == 0 {
+		return refusal
+	}
+	value, _ := d.compiled(table, index).Value(req.Match) // For a bad match any shard will do.
+	return &unfinished{refusal, req, schema.BucketShard(index.Ranges, value, 0)}
+}
+
+// confirm reports whether the shard has vouched for the refusal. Any other answer is dropped.
+func (d *Dispatcher) confirm(ctx context.Context, deadline time.Time, u *unfinished) bool {
+	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/2, confirmTimeout))
+	defer cancel()
+	k := d.newCall()
+	k.request.Query = u.query
+	_, err := k.do(ctx, func(*topology.View) (target, error) { return target{shard: u.shard}, nil })
+	if err == nil {
+		return false
+	}
+	answer := asError(err)
+	return answer.Code == api.Error_INDEX_NOT_READY && answer.Logged
+}

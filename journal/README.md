@@ -44,6 +44,8 @@ machines, and each file says how far to trust its own.
 - [client-failover](client-failover.md): the client judges nodes, not requests.
 - [detours](detours.md): a caller that cannot reach a leader goes round, and the leader stays.
 - [routing](routing.md): one router without I/O, which the simulation drives too, and a gateway in the process.
+- [unfinished-indexes](unfinished-indexes.md): an index's own shard says that it is not ready, and the catalog is left alone.
+- [http-cost](http-cost.md): what a call by HTTP costs more than one by the Go client, and why.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 - [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
 - [timelines](timelines.md): how an index notices that it and its table were restored to different moments.

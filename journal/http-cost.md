@@ -1,0 +1,3 @@
+# What HTTP costs
+
+`ledgerline bench steady --http` measures it.

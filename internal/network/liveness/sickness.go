@@ -43,12 +43,27 @@ const (
 // times are a round trip and a sync. Zero is unknown.
 type times struct{ roundTrip, sync time.Duration }
 
+// usual follows one of a node's times from window to window. It starts afresh after a window in which that was unknown.
+type usual struct {
+	latest, mean time.Duration
+	windows      int
+}
+
+func (u *usual) add(latest time.Duration) {
+	if latest == 0 {
+		*u = usual{}
+		return
+	}
+	u.latest, u.windows = latest, min(u.windows+1, usualWindows)
+	u.mean += (latest - u.mean) / time.Duration(u.windows)
+}
+
+func (u *usual) microseconds() uint32 { return uint32(max(u.latest, u.mean).Microseconds()) }
+
 // sickness is a node's judgement of itself.
 type sickness struct {
-	// own is of the last window, and mean of up to usualWindows.
-	own, mean times
-	windows   time.Duration
-	windowAt  time.Duration
+	usualTrip, usualSync usual
+	windowAt             time.Duration
 	// history has a bit for each of the last eight windows, which is set if that was slow.
 	history    uint8
 	slow       bool
@@ -78,10 +93,7 @@ func (m *Monitor) Sick() bool { return m.sickness.sick }
 func (m *Monitor) stamp(heartbeat *wire.PeerHeartbeat, t *timing, now time.Duration) {
 	s := &m.sickness
 	heartbeat.Sick, heartbeat.Slow = s.sick, s.slow
-	heartbeat.SyncUs = uint32(max(s.own.sync, s.mean.sync).Microseconds())
-	if s.own.roundTrip > 0 { // The mean of a node that can time no trip is outdated, and would be held against its peers.
-		heartbeat.RoundTripUs = uint32(max(s.own.roundTrip, s.mean.roundTrip).Microseconds())
-	}
+	heartbeat.RoundTripUs, heartbeat.SyncUs = s.usualTrip.microseconds(), s.usualSync.microseconds()
 	heartbeat.SentUs = uint64(now.Microseconds())
 	if t.sentAt != 0 && now >= t.untimedUntil {
 		heartbeat.EchoUs = uint64((t.sentAt + now - t.cameAt).Microseconds())
@@ -120,10 +132,7 @@ func (m *Monitor) judgeSelf(now time.Duration) {
 			ownTrips = append(ownTrips, window) // It has been held up for at least that long.
 		}
 		if p.heard {
-			theirSyncs = append(theirSyncs, p.theirs.sync)
-			if p.theirs.roundTrip > 0 {
-				theirTrips = append(theirTrips, p.theirs.roundTrip)
-			}
+			theirTrips, theirSyncs = append(theirTrips, p.theirs.roundTrip), append(theirSyncs, p.theirs.sync)
 			// Peers are in other zones, so this keeps to one zone. Of two that began together, the lower id goes on.
 			if p.slow && (!s.slow || p.node < m.self) {
 				mayAct = false
@@ -131,15 +140,12 @@ func (m *Monitor) judgeSelf(now time.Duration) {
 		}
 		p.heard, p.total, p.count = false, 0, 0
 	}
-	s.own = times{lowerMedian(ownTrips), min(m.disk.syncTime(now), window)}
-	s.windows = min(s.windows+1, usualWindows)
-	if len(ownTrips) > 0 {
-		s.mean.roundTrip += (s.own.roundTrip - s.mean.roundTrip) / s.windows
-	}
-	s.mean.sync += (s.own.sync - s.mean.sync) / s.windows
+	own := times{lowerMedian(ownTrips), min(m.disk.syncTime(now), window)}
+	s.usualTrip.add(own.roundTrip)
+	s.usualSync.add(own.sync)
 
 	// With one peer there is no telling whose fault a slow link is, and both say the same.
-	slowWindow := farAbove(s.own.roundTrip, lowerMedian(theirTrips), roundTripMargin) || farAbove(s.own.sync, lowerMedian(theirSyncs), syncMargin)
+	slowWindow := farAbove(own.roundTrip, lowerMedian(theirTrips), roundTripMargin) || farAbove(own.sync, lowerMedian(theirSyncs), syncMargin)
 	s.note(slowWindow, mayAct, now)
 }
 
@@ -166,8 +172,9 @@ func farAbove(own, usual, margin time.Duration) bool {
 	return usual > 0 && own > slowFactor*usual+margin
 }
 
-// lowerMedian keeps one sick peer of two from counting against this node. It is 0 for no times at all.
+// lowerMedian keeps one sick peer of two from counting against this node. It leaves out unknown times, and is 0 if all are.
 func lowerMedian(all []time.Duration) time.Duration {
+	all = slices.DeleteFunc(all, func(d time.Duration) bool { return d == 0 })
 	if len(all) == 0 {
 		return 0
 	}

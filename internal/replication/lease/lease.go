@@ -79,6 +79,9 @@ func (l *Lease) Forget() { l.promises = nil }
 // which releases the followers. That message may arrive at any later time, so there is no taking it back.
 func (l *Lease) Renounce() { l.renounced = true }
 
+// Missed reports whether a lease would be of use, and only a new term can have one.
+func (l *Lease) Missed(now time.Duration) bool { return now < l.wantedUntil && l.renounced }
+
 // Promise is a follower's side. The zero Promise has given none, and is ready to.
 type Promise struct {
 	// No term before this one gets a promise.

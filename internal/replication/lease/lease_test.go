@@ -42,7 +42,7 @@ func TestALateAnswerShortensNoLeaseAndRevivesNoRenouncedOne(t *testing.T) {
 	}
 	l.Renounce()
 	l.Promised(follower, at(2*time.Second))
-	if l.Binds(follower, at(2*time.Second)) || l.Wanted(2*time.Second) {
+	if l.Binds(follower, at(2*time.Second)) || l.Wanted(2*time.Second) || !l.Missed(2*time.Second) {
 		t.Error("a lease that was renounced is back")
 	}
 }

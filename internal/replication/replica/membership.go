@@ -118,8 +118,10 @@ func (t *term) move(now time.Duration) {
 	}
 	switch change, m := facts.Next(); {
 	case change == membership.None:
-		// A new leader would have to begin a snapshot again.
-		if next := facts.Successor(); next != nil && next.Node == facts.Plan.PreferredLeader && t.settled(next.Node, now) && t.snapshots.Idle() {
+		// A hand-over that failed has cost this term its lease, so then any successor will do.
+		next := facts.Successor()
+		wanted := next != nil && (next.Node == facts.Plan.PreferredLeader || t.lease.Missed(now))
+		if wanted && t.settled(next.Node, now) && t.snapshots.Idle() { // A new leader would have to begin a snapshot again.
 			t.handOver(now, next)
 		}
 	case m.Replica == t.r.id:

@@ -1486,9 +1486,8 @@ type PeerHeartbeat struct {
 	// The sender is far slower than its peers now, and wants no leadership until a while after.
 	Slow bool `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`
 	Sick bool `protobuf:"varint,12,opt,name=sick,proto3" json:"sick,omitempty"`
-	// Its usual round trip to a peer, and its usual sync.
-	RoundTripUs uint32 `protobuf:"varint,13,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	SyncUs      uint32 `protobuf:"varint,14,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	// Its usual level of each sign of health, in the order of package liveness.
+	Usual []int64 `protobuf:"varint,13,rep,packed,name=usual,proto3" json:"usual,omitempty"`
 	// When this was sent, by the sender's clock.
 	SentUs uint64 `protobuf:"varint,5,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
 	// The receiver's last sent_us, plus the time that the sender has had it.
@@ -1590,18 +1589,11 @@ func (x *PeerHeartbeat) GetSick() bool {
 	return false
 }
 
-func (x *PeerHeartbeat) GetRoundTripUs() uint32 {
+func (x *PeerHeartbeat) GetUsual() []int64 {
 	if x != nil {
-		return x.RoundTripUs
+		return x.Usual
 	}
-	return 0
-}
-
-func (x *PeerHeartbeat) GetSyncUs() uint32 {
-	if x != nil {
-		return x.SyncUs
-	}
-	return 0
+	return nil
 }
 
 func (x *PeerHeartbeat) GetSentUs() uint64 {
@@ -1743,7 +1735,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xe1\x02\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xba\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -1754,9 +1746,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06behind\x18\n" +
 	" \x01(\bR\x06behind\x12\x12\n" +
 	"\x04slow\x18\v \x01(\bR\x04slow\x12\x12\n" +
-	"\x04sick\x18\f \x01(\bR\x04sick\x12\"\n" +
-	"\rround_trip_us\x18\r \x01(\rR\vroundTripUs\x12\x17\n" +
-	"\async_us\x18\x0e \x01(\rR\x06syncUs\x12\x17\n" +
+	"\x04sick\x18\f \x01(\bR\x04sick\x12\x14\n" +
+	"\x05usual\x18\r \x03(\x03R\x05usual\x12\x17\n" +
 	"\asent_us\x18\x05 \x01(\x04R\x06sentUs\x12\x17\n" +
 	"\aecho_us\x18\x06 \x01(\x04R\x06echoUsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 

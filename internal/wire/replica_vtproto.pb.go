@@ -538,10 +538,13 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Behind = m.Behind
 	r.Slow = m.Slow
 	r.Sick = m.Sick
-	r.RoundTripUs = m.RoundTripUs
-	r.SyncUs = m.SyncUs
 	r.SentUs = m.SentUs
 	r.EchoUs = m.EchoUs
+	if rhs := m.Usual; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Usual = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1329,11 +1332,14 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 	if this.Sick != that.Sick {
 		return false
 	}
-	if this.RoundTripUs != that.RoundTripUs {
+	if len(this.Usual) != len(that.Usual) {
 		return false
 	}
-	if this.SyncUs != that.SyncUs {
-		return false
+	for i, vx := range this.Usual {
+		vy := that.Usual[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Disk != that.Disk {
 		return false
@@ -2726,15 +2732,26 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.SyncUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncUs))
+	if len(m.Usual) > 0 {
+		var pksize2 int
+		for _, num := range m.Usual {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.Usual {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x70
-	}
-	if m.RoundTripUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
-		i--
-		dAtA[i] = 0x68
+		dAtA[i] = 0x6a
 	}
 	if m.Sick {
 		i--
@@ -3411,11 +3428,12 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.Sick {
 		n += 2
 	}
-	if m.RoundTripUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
-	}
-	if m.SyncUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncUs))
+	if len(m.Usual) > 0 {
+		l = 0
+		for _, e := range m.Usual {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
@@ -6854,42 +6872,80 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sick = bool(v != 0)
 		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
-			}
-			m.RoundTripUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Usual = append(m.Usual, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RoundTripUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
-			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)
-			}
-			m.SyncUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+				elementCount = count
+				if elementCount != 0 && len(m.Usual) == 0 {
+					m.Usual = make([]int64, 0, elementCount)
 				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Usual = append(m.Usual, v)
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SyncUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usual", wireType)
 			}
 		case 15:
 			if wireType != 0 {

@@ -55,3 +55,6 @@ func (s *socket) writeKept() (done bool, err error) {
 	}
 	return s.kept == nil, err
 }
+
+// Segments returns the kernel's counts for the connection.
+func (c *Conn) Segments() poller.Segments { return c.socket.Segments() }

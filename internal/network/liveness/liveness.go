@@ -46,6 +46,8 @@ type Events interface {
 	Changed(node api.NodeID, peer Peer)
 	// Sync writes something to the disk, and tells done the time once it is synced.
 	Sync(done func(now time.Duration))
+	// Retransmissions returns their share since the last call, in millionths and at least 1, or 0 if that is unknown.
+	Retransmissions() int64
 }
 
 // Monitor sends and hears one node's heartbeats.

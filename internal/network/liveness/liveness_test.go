@@ -30,6 +30,8 @@ func (n *node) Send(api.NodeID, *wire.PeerHeartbeat) { n.heartbeats++ }
 func (n *node) Changed(id api.NodeID, peer Peer)     { n.peers[id] = peer }
 func (n *node) Sync(done func(time.Duration))        { n.syncs = append(n.syncs, done) }
 
+func (n *node) Retransmissions() int64 { return 0 }
+
 // live ticks for a while, hearing a heartbeat from node 2 each time unless it is nil.
 func (n *node) live(d time.Duration, heartbeat *wire.PeerHeartbeat) {
 	for end := n.now + d; n.now < end; {

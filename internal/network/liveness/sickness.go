@@ -9,7 +9,7 @@ import (
 )
 
 // A node that is slow is worse than one that is dead, since nothing takes its shards away. So each node
-// times its round trips and its syncs, and tells its peers. One that finds itself far slower than they are
+// measures a few signs of its health, and tells its peers. One that finds itself far slower than they are
 // calls itself sick: it hands over all that it leads, and is passed over in elections. It stays a follower,
 // where it holds nobody up.
 //
@@ -17,20 +17,18 @@ import (
 // journal/sick-nodes.md has the numbers.
 
 const (
-	// Times are averaged over a window, and a node is slow if so many of the last eight windows were.
+	// Signs are averaged over a window, and a node is slow if so many of the last eight windows were.
 	// One pause, however long, spoils only one or two.
 	window      = 200 * time.Millisecond
 	slowWindows = 4
 
-	// A node's usual time is its mean over so many windows, or its latest if that is more. So a disk that is
+	// A node's usual level is its mean over so many windows, or its latest if that is more. So a disk that is
 	// erratic has a long one, and a slowness that comes to all at once is usual at once.
 	usualWindows = 50
 
-	// A window is slow if a time is so many times what is usual for the median peer, and more by a margin.
+	// A window is slow if a sign is so many times what is usual for the median peer, and more by a margin.
 	// So a slowness that all share is none, and nor is a difference that no client would notice.
-	slowFactor      = 4
-	roundTripMargin = 3 * time.Millisecond
-	syncMargin      = 10 * time.Millisecond
+	slowFactor = 4
 
 	// A node stays sick for a while after it was last slow. That doubles with each relapse, since
 	// it may be the work of leading that slows it, and is forgiven after ten times as long.
@@ -40,30 +38,52 @@ const (
 	distrustClockFor = 10 * time.Second
 )
 
-// times are a round trip and a sync. Zero is unknown.
-type times struct{ roundTrip, sync time.Duration }
+// The signs. A round trip alone is too blunt: TCP hides most losses, and on a noisy network a starved process adds little.
+const (
+	roundTrip       = iota // to the median peer
+	syncTime               // of a probe
+	wakeUpDelay            // of a timer
+	retransmissions        // in millionths of the segments sent
+	signs
+)
 
-// usual follows one of a node's times from window to window. It starts afresh after a window in which that was unknown.
-type usual struct {
-	latest, mean time.Duration
-	windows      int
-}
+// levels has each sign's, with times in microseconds. Zero is unknown.
+type levels [signs]int64
 
-func (u *usual) add(latest time.Duration) {
+var margins = levels{roundTrip: 3_000, syncTime: 10_000, wakeUpDelay: 2_000, retransmissions: 10_000}
+
+// usual follows one sign from window to window. It starts afresh after a window in which that was unknown.
+type usual struct{ latest, mean, windows int64 }
+
+func (u *usual) add(latest int64) {
 	if latest == 0 {
 		*u = usual{}
 		return
 	}
 	u.latest, u.windows = latest, min(u.windows+1, usualWindows)
-	u.mean += (latest - u.mean) / time.Duration(u.windows)
+	u.mean += (latest - u.mean) / u.windows
 }
 
-func (u *usual) microseconds() uint32 { return uint32(max(u.latest, u.mean).Microseconds()) }
+// average gathers the times of one window. No one time counts for more than the window.
+type average struct{ total, count int64 }
+
+func (a *average) add(d time.Duration) {
+	a.total += max(min(d, window).Microseconds(), 1)
+	a.count++
+}
+
+// take returns the level, and begins the next window.
+func (a *average) take() int64 {
+	level := a.total / max(a.count, 1)
+	*a = average{}
+	return level
+}
 
 // sickness is a node's judgement of itself.
 type sickness struct {
-	usualTrip, usualSync usual
-	windowAt             time.Duration
+	usual    [signs]usual
+	wakeUps  average
+	windowAt time.Duration
 	// history has a bit for each of the last eight windows, which is set if that was slow.
 	history    uint8
 	slow       bool
@@ -75,25 +95,30 @@ type sickness struct {
 // timing is what is kept for one peer.
 type timing struct {
 	// theirs and slow are what it last said of itself.
-	theirs times
+	theirs levels
 	slow   bool
 	// sentAt is when it sent its last heartbeat, by its own clock, and cameAt when that came, by ours.
 	sentAt, cameAt time.Duration
 	untimedUntil   time.Duration
 	// Whether it has been heard in this window, and the round trips that were timed.
 	heard bool
-	total time.Duration
-	count int
+	trips average
 }
 
 // Sick reports whether this node should lead nothing.
 func (m *Monitor) Sick() bool { return m.sickness.sick }
 
+// NoteWakeUp takes how late a timer was that had been set for a random time.
+func (m *Monitor) NoteWakeUp(late time.Duration) { m.sickness.wakeUps.add(late) }
+
 // stamp lets the peer time a round trip: from its last heartbeat to this one, less the time between them here.
 func (m *Monitor) stamp(heartbeat *wire.PeerHeartbeat, t *timing, now time.Duration) {
 	s := &m.sickness
 	heartbeat.Sick, heartbeat.Slow = s.sick, s.slow
-	heartbeat.RoundTripUs, heartbeat.SyncUs = s.usualTrip.microseconds(), s.usualSync.microseconds()
+	heartbeat.Usual = make([]int64, signs)
+	for sign, u := range s.usual {
+		heartbeat.Usual[sign] = max(u.latest, u.mean)
+	}
 	heartbeat.SentUs = uint64(now.Microseconds())
 	if t.sentAt != 0 && now >= t.untimedUntil {
 		heartbeat.EchoUs = uint64((t.sentAt + now - t.cameAt).Microseconds())
@@ -101,7 +126,7 @@ func (m *Monitor) stamp(heartbeat *wire.PeerHeartbeat, t *timing, now time.Durat
 }
 
 func (t *timing) hear(heartbeat *wire.PeerHeartbeat, now time.Duration) {
-	t.theirs = times{time.Duration(heartbeat.RoundTripUs) * time.Microsecond, time.Duration(heartbeat.SyncUs) * time.Microsecond}
+	copy(t.theirs[:], heartbeat.Usual)
 	t.slow = heartbeat.Slow
 	t.sentAt, t.cameAt = time.Duration(heartbeat.SentUs)*time.Microsecond, now
 	t.heard = true
@@ -111,8 +136,7 @@ func (t *timing) hear(heartbeat *wire.PeerHeartbeat, now time.Duration) {
 		// The peer's clock gains on this one, so every trip would look long to it. (Or this is an echo of an earlier run.)
 		t.untimedUntil = now + distrustClockFor
 	case now >= t.untimedUntil:
-		t.total += min(trip, window)
-		t.count++
+		t.trips.add(trip)
 	}
 }
 
@@ -123,29 +147,35 @@ func (m *Monitor) judgeSelf(now time.Duration) {
 		return
 	}
 	s.windowAt = now
-	var ownTrips, theirTrips, theirSyncs []time.Duration
+	var trips []int64
+	var theirs [signs][]int64
 	mayAct := true
 	for _, p := range m.peers {
-		if p.count > 0 {
-			ownTrips = append(ownTrips, p.total/time.Duration(p.count))
-		} else if !p.heard && !p.Down {
-			ownTrips = append(ownTrips, window) // It has been held up for at least that long.
+		if !p.heard && !p.Down {
+			p.trips.add(window) // It has been held up for at least that long.
 		}
+		trips = append(trips, p.trips.take())
 		if p.heard {
-			theirTrips, theirSyncs = append(theirTrips, p.theirs.roundTrip), append(theirSyncs, p.theirs.sync)
+			for sign, level := range p.theirs {
+				theirs[sign] = append(theirs[sign], level)
+			}
 			// Peers are in other zones, so this keeps to one zone. Of two that began together, the lower id goes on.
 			if p.slow && (!s.slow || p.node < m.self) {
 				mayAct = false
 			}
 		}
-		p.heard, p.total, p.count = false, 0, 0
+		p.heard = false
 	}
-	own := times{lowerMedian(ownTrips), min(m.disk.syncTime(now), window)}
-	s.usualTrip.add(own.roundTrip)
-	s.usualSync.add(own.sync)
-
-	// With one peer there is no telling whose fault a slow link is, and both say the same.
-	slowWindow := farAbove(own.roundTrip, lowerMedian(theirTrips), roundTripMargin) || farAbove(own.sync, lowerMedian(theirSyncs), syncMargin)
+	own := levels{
+		roundTrip: lowerMedian(trips), syncTime: min(m.disk.syncTime(now), window).Microseconds(),
+		wakeUpDelay: s.wakeUps.take(), retransmissions: m.events.Retransmissions(),
+	}
+	slowWindow := false
+	for sign, level := range own {
+		s.usual[sign].add(level)
+		usual := lowerMedian(theirs[sign])
+		slowWindow = slowWindow || usual > 0 && level > slowFactor*usual+margins[sign]
+	}
 	s.note(slowWindow, mayAct, now)
 }
 
@@ -168,13 +198,9 @@ func (s *sickness) note(slowWindow, mayAct bool, now time.Duration) {
 	s.sick, s.lastSlowAt = true, now
 }
 
-func farAbove(own, usual, margin time.Duration) bool {
-	return usual > 0 && own > slowFactor*usual+margin
-}
-
-// lowerMedian keeps one sick peer of two from counting against this node. It leaves out unknown times, and is 0 if all are.
-func lowerMedian(all []time.Duration) time.Duration {
-	all = slices.DeleteFunc(all, func(d time.Duration) bool { return d == 0 })
+// lowerMedian keeps one sick peer of two from counting against this node. It leaves out unknown levels, and is 0 if all are.
+func lowerMedian(all []int64) int64 {
+	all = slices.DeleteFunc(all, func(level int64) bool { return level == 0 })
 	if len(all) == 0 {
 		return 0
 	}

@@ -23,6 +23,8 @@ type patient struct {
 	ward        *ward
 	id          api.NodeID
 	delay, sync time.Duration
+	starved     time.Duration
+	losses      int64
 	// skew is added to its clock, which no other knows.
 	skew time.Duration
 }
@@ -50,6 +52,8 @@ func (w *ward) after(d time.Duration, f func()) { w.events[w.now+d] = append(w.e
 
 func (p *patient) Changed(api.NodeID, Peer) {}
 
+func (p *patient) Retransmissions() int64 { return 1 + p.losses }
+
 func (p *patient) Sync(done func(time.Duration)) {
 	p.ward.after(p.sync, func() { done(p.ward.now + p.skew) })
 }
@@ -72,6 +76,7 @@ func (w *ward) run(d time.Duration) (sick []api.NodeID) {
 		}
 		for _, p := range w.nodes {
 			p.NoteWrites()
+			p.NoteWakeUp(step + p.starved)
 			p.Tick(w.now + p.skew)
 			if p.Sick() && !slices.Contains(sick, p.id) {
 				sick = append(sick, p.id)
@@ -91,6 +96,8 @@ func (w *ward) expect(t *testing.T, d time.Duration, want ...api.NodeID) {
 func TestOnlyTheSlowNodeIsSickAndOnlyForAWhile(t *testing.T) {
 	for name, ail := range map[string]func(*patient, time.Duration){
 		"network": func(p *patient, by time.Duration) { p.delay += by },
+		"cpu":     func(p *patient, by time.Duration) { p.starved += by / 8 },
+		"loss":    func(p *patient, by time.Duration) { p.losses += by.Microseconds() },
 		"disk":    func(p *patient, by time.Duration) { p.sync += by },
 	} {
 		t.Run(name, func(t *testing.T) {

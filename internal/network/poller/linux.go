@@ -270,3 +270,17 @@ func ready(set uintptr, events []unix.EpollEvent) int {
 	}
 	return int(n)
 }
+
+// Segments returns the kernel's counts, or zeros unless the connection is being served.
+func (c *Conn) Segments() Segments {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.fd < 0 || c.closed {
+		return Segments{}
+	}
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return Segments{}
+	}
+	return Segments{Sent: info.Data_segs_out, Resent: info.Total_retrans}
+}

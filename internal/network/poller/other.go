@@ -75,3 +75,6 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 
 // AwaitRoom returns when TryWrite is worth another try.
 func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
+
+// Segments knows nothing here.
+func (c *Conn) Segments() Segments { return Segments{} }

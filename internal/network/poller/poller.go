@@ -42,3 +42,6 @@ type drained struct{}
 func (drained) Error() string   { return "nothing more to read for now" }
 func (drained) Timeout() bool   { return true }
 func (drained) Temporary() bool { return true }
+
+// Segments counts those with data that TCP has sent, and of them those that were repeats. Both wrap around.
+type Segments struct{ Sent, Resent uint32 }

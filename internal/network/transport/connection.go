@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
 )
 
 const maxFrameBytes = 256 << 20
@@ -29,6 +30,8 @@ type connection struct {
 	spoken chan struct{}
 	// forked says that the other end had a catalog that has gone on without ours, and ours without it.
 	forked bool
+	// counted is what Transport.Retransmissions saw last.
+	counted poller.Segments
 }
 
 func (t *Transport) newConnection(life context.Context, hangUp context.CancelCauseFunc, conn *framed.Conn) *connection {

@@ -134,9 +134,16 @@ func (c *control) tickMonitor() {
 	c.monitor.Tick(c.Now())
 	c.host.cutOff.Store(c.monitor.CutOff())
 	c.publishSickness()
+	c.timeWakeUp()
 	if fast {
 		c.After(liveness.FastInterval, func() { c.monitor.Tick(c.Now()) })
 	}
+}
+
+// timeWakeUp draws its time at random, since a process that is throttled runs in step with the throttle.
+func (c *control) timeWakeUp() {
+	due := c.Now() + time.Duration(c.Rand().Int64N(int64(shard.TickInterval)))
+	c.After(due-c.Now(), func() { c.monitor.NoteWakeUp(c.Now() - due) })
 }
 
 func (c *control) publishSickness() {
@@ -223,5 +230,7 @@ func (e events) Changed(node api.NodeID, peer liveness.Peer) {
 		w.lane.Post(func() { w.peerChanged(node, peer) })
 	}
 }
+
+func (e events) Retransmissions() int64 { return e.host.cfg.Retransmissions() }
 
 func (e events) Sync(done func(time.Duration)) { e.storeMeta(func() { done(e.Now()) }) }

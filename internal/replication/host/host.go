@@ -76,6 +76,8 @@ type Config struct {
 	Open    shard.Opener
 	Agent   func(shard.AgentEnv) shard.Agent
 	Network Network
+	// Retransmissions, unless nil, is the liveness monitor's measure of them.
+	Retransmissions func() int64
 	// Silence is how long a peer may be unheard before it counts as down.
 	Silence time.Duration
 	// ShedAfter is how long work may wait for a lane before writes are refused.
@@ -129,6 +131,9 @@ func New(cfg Config) *Host {
 	}
 	if cfg.Disk == nil {
 		cfg.Disk = func() *api.Disk { return nil }
+	}
+	if cfg.Retransmissions == nil {
+		cfg.Retransmissions = func() int64 { return 0 }
 	}
 	if cfg.Cold == nil {
 		cfg.Cold = func() bool { return false }

@@ -127,6 +127,7 @@ The next two appeared within 5,000 schedules once a schedule could lose one disk
 Most of the earlier ones are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
 argued to be safe. The last seven of them appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
 the short run in CI: those without a test of their own are held only by a long one.
+| A probe marks a write's tries as retries, and a shard refuses a retry whose id is too old. If every other try was then refused too, the caller got that `invalid`, though it had never retried. Nothing had been written, but the write was valid. | It takes a failover, and an id as old as some that have expired. One schedule in 5,000 met it. | Once no try is in doubt the write goes on as a first try, and ends as `unavailable` if time runs out. | `TestAWriteIsNotRefusedForAMarkThatTurnsOutNeedless` |
 
 ## Found by the model of a move
 

@@ -43,7 +43,7 @@ Our first readers were too many. Dozens of overlapping lookups of one value kept
 No client can see the last while clocks keep their bounds, so the simulation looks at the barrier itself. Forgetting a fenced replica's promise is held by the model alone.
 
 Seeds 1,000 to 5,999 passed 1.76 million barriers under leases, and none wrongly. Three failed for other reasons. In 1164 a shard of five had too few nodes left. In 4685 a replica
-that had just become the fourth voter rebooted while another was lost for good, which takes an operator. In 4414 a write was refused as too old where results are kept for seconds, which we did not trace to the end.
+that had just become the fourth voter rebooted while another was lost for good, which takes an operator. In 4414 the router passed on a refusal that held only for retries ([bugs](bugs.md)).
 
 **Chaos** has `depose-under-lease`, and `failpoint-clocks`, which has real processes' clocks gain, jump, or stop while they are frozen. Forty seconds of those two, and twice 100 s of all faults, broke no promise.
 It is much blunter than the simulation, for it sees only what clients do, and an election and a write must both fit into the lease. One minute of `depose-under-lease` on a busy machine:

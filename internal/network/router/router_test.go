@@ -226,3 +226,32 @@ func TestAForwardedWriteIsARetryAndStaysInDoubt(t *testing.T) {
 		t.Errorf("sent %+v, and ended with %v", tries[0].Try, r.err)
 	}
 }
+
+// A probe's tries are marked as retries, and a shard refuses a retry whose id is too old, though it would take a first try.
+func TestAWriteIsNotRefusedForAMarkThatTurnsOutNeedless(t *testing.T) {
+	tooOld := api.Errorf(api.Error_INVALID, "the request id is too old")
+	for name, order := range map[string][]int{"while in doubt": {2, 0, 1}, "once the doubt has passed": {0, 1, 2}} {
+		for _, timesOut := range []bool{false, true} {
+			d := newDriver(t)
+			r := d.start(Call{Write: true})
+			d.tick()
+			tries := d.expect(1, 2, 3)
+			for _, i := range order {
+				d.answer(tries[i], []*api.Error{notLeader(0), notLeader(0), tooOld}[i])
+			}
+			if timesOut {
+				d.Abort(&r.Call, r.TimedOut())
+				if r.err.GetCode() != api.Error_UNAVAILABLE {
+					t.Errorf("refused %s, and then out of time: got %v", name, r.err)
+				}
+				continue
+			}
+			for len(d.sent) == 0 && !r.done {
+				d.tick()
+			}
+			if next := d.take(); r.done || next[0].Node != 3 || next[0].Retry {
+				t.Errorf("refused %s: ended with %v, or went on with %v", name, r.err, next)
+			}
+		}
+	}
+}

@@ -10,6 +10,9 @@ import (
 
 func (w *world) playActs(load *workload) {
 	length, acts := between(w.schedule, 2*time.Second, 10*time.Second), oneOf(w.schedule, 1, 1, 1, 1, 1, 1, 2, 3)
+	if w.damaging {
+		acts = 3
+	}
 	more := func() bool {
 		if w.succession {
 			return !w.isLastSuspect()
@@ -42,6 +45,8 @@ func (w *world) drawLoss() func() {
 		return oneOf(w.schedule, w.emptyDisk, w.emptyDisk, w.loseMachine)
 	case w.suspect.founders() > 0 && w.chance(70):
 		return w.emptyDisk
+	case w.damaging:
+		return oneOf(w.schedule, w.damageTwoLogs, w.damageDisk)
 	case w.act == 0 && w.chance(40):
 		return nil
 	case w.chance(30):

@@ -91,10 +91,10 @@ func (w *world) damageRunningLog() {
 
 // damageTwoLogs goes beyond one disk at a time. It is done only if every entry that is lost has a copy in some log.
 func (w *world) damageTwoLogs() {
-	pair := []*machine{w.suspect, w.othersThan(w.suspect)[0]}
-	age := time.Second + w.upTo(3*time.Second)
-	if w.chance(60) {
-		w.othersThan(w.suspect)[0].takeAway(age)
+	others := w.othersThan(w.suspect)
+	pair, age := []*machine{w.suspect, others[0]}, time.Second+w.upTo(3*time.Second)
+	if w.chance(80) { // It then lacks entries that only the pair can lend each other.
+		others[1].takeAway(age)
 	}
 	w.inject(age, func() {
 		for _, m := range pair {

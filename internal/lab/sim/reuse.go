@@ -40,9 +40,19 @@ func (l *workload) maybeReuseNames() {
 	if len(l.machines) <= 3 {
 		percent = 10
 	}
-	if l.calm || !l.chance(percent) {
-		return
+	if !l.calm && l.chance(percent) {
+		l.reuseNames()
 	}
+}
+
+// dropOften has no other load and no other faults, which would hold up the drops.
+func (l *workload) dropOften() {
+	l.reuseNames()
+	l.sleep(40 * time.Second)
+	l.recovers(l)
+}
+
+func (l *workload) reuseNames() {
 	r := &reuser{workload: l, emails: oneOf(l.schedule, 3, 5, 12)}
 	l.running++
 	r.createTable(func() {
@@ -87,6 +97,9 @@ func (r *reuser) change(req *api.AlterRequest, describe func(history.Call) *hist
 
 func (r *reuser) createTable(done func()) {
 	create := &api.CreateTable{Name: trials, Key: []string{"id"}, Shards: uint32(between(r.schedule, 1, 2))}
+	if r.dropping {
+		create.Shards++
+	}
 	r.change(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func(call history.Call) *history.Op {
 		return history.CreateTable(call, history.Table{Name: trials, Key: create.Key}, nil)
 	}, func() {
@@ -120,7 +133,13 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	// Only in a unique index does a follower answer.
 	x := topology.IndexNamed(r.view.TableNamed(trials), index)
 	if x.GetState() == api.Index_READY && x.Definition.Unique && r.chance(50) {
-		r.inject(0, func() { r.strand(oneOf(r.schedule, x.Ranges...).Shard) })
+		before := r.view
+		r.inject(0, func() {
+			if m := r.strand(oneOf(r.schedule, x.Ranges...).Shard); m != nil {
+				r.running++
+				r.contend(m, before)
+			}
+		})
 	} else if r.chance(70) {
 		r.inject(0, func() { r.cutOffMajority(oneOf(r.schedule, ranges...).Shard) })
 	}
@@ -156,6 +175,28 @@ func (r *reuser) rush(before *topology.View) {
 			v.visit(finish)
 		}
 	}
+}
+
+// contend gives emails to records while a machine is stranded. Base shards that have heard of the drop
+// may take them as duplicates, so each is then looked up at that machine, by the catalog from before.
+func (r *reuser) contend(m *machine, before *topology.View) {
+	if m.stranded == 0 || r.stopped {
+		r.running--
+		return
+	}
+	email := fmt.Sprint("e", r.rand.IntN(r.emails))
+	put := r.newWrite(api.WriteRequest_PUT, trials, fields{"id": r.rand.Int64N(trialKeys)}, fields{"email": email, "kind": "a"})
+	writer := &visitor{reuser: r, client: r.newClient("contender"), home: m, seen: r.view}
+	r.running++
+	writer.write(put, maxWriteTries, func() {
+		for range 3 { // Only some lookups let a follower answer.
+			r.running++
+			reader := &visitor{reuser: r, client: r.newClient("contender"), home: m, seen: before}
+			reader.lookUp(fields{"email": email}, func() { r.running-- })
+		}
+		r.running--
+	})
+	r.after(between(r.schedule, 0, 600*time.Millisecond), func() { r.contend(m, before) })
 }
 
 // once calls then as soon as it finds that something holds.
@@ -212,8 +253,8 @@ func (w *world) cutOffMajority(shard api.ShardID) {
 }
 
 // strand keeps one follower from hearing of its shard's log and of the catalog, while it can still ask others.
-// A broken link seldom does that for long, since calls go round it.
-func (w *world) strand(shard api.ShardID) {
+// A broken link seldom does that for long, since calls go round it. It returns nil if no machine fits.
+func (w *world) strand(shard api.ShardID) *machine {
 	leads := func(m *machine, concerned func(*api.Shard) bool) bool {
 		return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
 			t := w.truths[s.Id]
@@ -235,13 +276,15 @@ func (w *world) strand(shard api.ShardID) {
 	} else {
 		all = slices.DeleteFunc(all, leadsBase)
 	}
-	if len(all) > 0 {
-		m, d := all[0], between(w.schedule, 2*time.Second, longest)
-		w.faultsUntil = max(w.faultsUntil, w.now+d)
-		w.note("for %v: %s hears nothing of the catalog, or of the log of shard %d", d, m, shard)
-		m.stranded = shard
-		w.during(d, func() { m.stranded = 0 })
+	if len(all) == 0 {
+		return nil
 	}
+	m, d := all[0], between(w.schedule, 2*time.Second, longest)
+	w.faultsUntil = max(w.faultsUntil, w.now+d)
+	w.note("for %v: %s hears nothing of the catalog, or of the log of shard %d", d, m, shard)
+	m.stranded = shard
+	w.during(d, func() { m.stranded = 0 })
+	return m
 }
 
 // withoutNews takes from a frame what a machine with a stranded replica must not hear.

@@ -162,6 +162,8 @@ type settings struct {
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
 	deposing bool
+	// A dropping schedule does nothing but reuse names, and a damaging one damages a disk in every act.
+	dropping, damaging bool
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -197,6 +199,8 @@ func Run(seed uint64, trace Trace) (result Result) {
 		checks:             consistency.Options{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 		drifting:           s.chance(40),
 		deposing:           s.chance(5),
+		dropping:           seed%25 == 9,
+		damaging:           seed%25 == 13,
 		suspending:         s.chance(50),
 		grown:              s.chance(15),
 	}}
@@ -228,12 +232,16 @@ func (w *world) play(calm func(*workload)) {
 		return
 	}
 
-	if w.calm = calm != nil; w.calm {
+	w.calm = calm != nil
+	switch {
+	case w.calm:
 		calm(load)
 		w.recovers(load)
-	} else if w.deposing {
+	case w.dropping:
+		load.dropOften()
+	case w.deposing:
 		load.deposeOften()
-	} else {
+	default:
 		w.playActs(load)
 	}
 	if w.err == nil {
@@ -263,7 +271,14 @@ func (w *world) found() {
 	w.operator = w.newClient("operator")
 	var founders []*api.Node
 	var runs []uint64
-	for range oneOf(w.schedule, 3, 3, 4, 5) {
+	size := oneOf(w.schedule, 3, 3, 4, 5)
+	switch {
+	case w.dropping:
+		size = 5
+	case w.damaging:
+		size = 3 // Any two machines then share every shard.
+	}
+	for range size {
 		founders, runs = append(founders, w.newMachine().identity()), append(runs, w.rand.Uint64()|1)
 	}
 	if w.grown {

@@ -15,6 +15,7 @@ import (
 var (
 	first     = flag.Uint64("first", 1, "the first seed")
 	schedules = flag.Uint64("schedules", 20, "how many seeds to play")
+	stride    = flag.Uint64("stride", 1, "play only every so many seeds, as the kind of some schedules goes by their seed")
 	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
 	only      = flag.String("only", "", "count only the failures that match this regular expression")
 	trace     = flag.Bool("print-trace", false, "play only the first seed, and tell what happens")
@@ -49,7 +50,7 @@ func TestSchedules(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for n := taken.Add(1); n <= *schedules; n = taken.Add(1) {
-				if seed := *first + n - 1; report(seed, Run(seed, Trace{})) {
+				if seed := *first + (n-1)**stride; report(seed, Run(seed, Trace{})) {
 					return
 				}
 			}

@@ -36,6 +36,8 @@ type field struct {
 	known   bool
 	message *layout
 	enum    protoreflect.EnumValueDescriptors
+	// small has a bit for each of the enum's values below 64, which saves a look into its map.
+	small uint64
 }
 
 func layoutOf(m proto.Message) *layout { return layouts()[m.ProtoReflect().Descriptor()] }
@@ -65,6 +67,9 @@ func (all layoutSet) add(d protoreflect.MessageDescriptor) *layout {
 			f.message = all.add(described.Message())
 		} else if described.Enum() != nil {
 			f.enum = described.Enum().Values()
+			for j := range f.enum.Len() {
+				f.small |= 1 << uint64(f.enum.Get(j).Number())
+			}
 		}
 		for len(l.fields) <= int(described.Number()) {
 			l.fields = append(l.fields, field{})
@@ -74,38 +79,54 @@ func (all layoutSet) add(d protoreflect.MessageDescriptor) *layout {
 	return l
 }
 
-// check walks an encoding that is well formed.
+// check walks an encoding that is well formed. Every replica does so for every command,
+// so tags and lengths of one byte, which are most, are read without a call.
 func (l *layout) check(data []byte) error {
 	for len(data) > 0 {
-		number, kind, n := protowire.ConsumeTag(data)
+		number, kind := protowire.DecodeTag(uint64(data[0]))
+		n := 1
+		if data[0] >= 0x80 || number == 0 {
+			number, kind, n = protowire.ConsumeTag(data)
+		}
 		if n < 0 || int(number) >= len(l.fields) || !l.fields[number].known {
 			return fmt.Errorf("field %d of %s is %w", number, l.name, ErrUnknown)
 		}
 		data = data[n:]
-		n = protowire.ConsumeFieldValue(number, kind, data)
+		var value []byte
+		switch short := len(data) > 0 && data[0] < 0x80; {
+		case short && kind == protowire.VarintType:
+			value, n = data[:1], 1
+		case short && kind == protowire.BytesType && int(data[0]) < len(data):
+			n = 1 + int(data[0])
+			value = data[1:n]
+		case kind == protowire.BytesType:
+			value, n = protowire.ConsumeBytes(data)
+		default:
+			n = protowire.ConsumeFieldValue(number, kind, data)
+			value = data[:max(n, 0)]
+		}
 		if n < 0 {
 			return protowire.ParseError(n)
 		}
-		if f := &l.fields[number]; f.message != nil || f.enum != nil {
-			if err := f.check(kind, data[:n]); err != nil {
-				return err
-			}
-		}
 		data = data[n:]
+		var err error
+		if f := &l.fields[number]; f.message != nil {
+			err = f.message.check(value)
+		} else if f.enum != nil {
+			err = f.checkEnum(value)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (f *field) check(kind protowire.Type, value []byte) error {
-	if kind == protowire.BytesType { // A message, or a packed list.
-		value, _ = protowire.ConsumeBytes(value)
-	}
-	if f.message != nil {
-		return f.message.check(value)
-	}
+// checkEnum takes one value or a packed list.
+func (f *field) checkEnum(value []byte) error {
 	for len(value) > 0 {
 		v, n := protowire.ConsumeVarint(value)
-		if n < 0 || f.enum.ByNumber(protoreflect.EnumNumber(v)) == nil {
+		if n < 0 || f.small>>v&1 == 0 && f.enum.ByNumber(protoreflect.EnumNumber(v)) == nil {
 			return fmt.Errorf("value %d of %s is %w", v, f.enum.Get(0).Parent().FullName(), ErrUnknown)
 		}
 		value = value[n:]

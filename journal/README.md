@@ -38,6 +38,7 @@ machines, and each file says how far to trust its own.
 - [wake-ups](wake-ups.md): one polling loop for each node, fewer hops for a lookup, and CPUs of its own.
 - [lookups-first](lookups-first.md): where the lookups' tail came from; framed connections for clients, and lookups that overtake writes.
 - [garbage](garbage.md): the tail is threads without a CPU, so the loop and the lanes stand in for each other; fewer collections.
+- [sick-nodes](sick-nodes.md): a node that is far slower than its peers hands its leaderships over.
 - [transport](transport.md): plain frames between nodes, instead of gRPC.
 - [cpu-per-operation](cpu-per-operation.md): small caches and fewer allocations.
 - [failover](failover.md): a busy node beats briskly, and one that returns is caught up gently.

@@ -1,5 +1,40 @@
 # A login in one hop
 
+**The problem.** A login asked the email's index shard, which read the account at its base shard, which asked its followers. On 27 machines its median was 4.3 times a bare round trip.
+Leader leases did little for it (0.94 ms against 1.00 on one machine), since a read by key may not use one.
+
+**The options.**
+
+| | Hops for a login | What a write to an account pays |
+|---|---|---|
+| Read at the base shard (b829bca; now `check_on_read`) | 4, the followers being asked meanwhile | nothing |
+| The client remembers the account's shard | 2 for a repeat, plus that shard's round | nothing |
+| The index shard passes the request on, and the base shard answers the client | 3, plus that shard's round | nothing |
+| **The entry carries the record, under leave marks** (2c19266, chosen) | 2 | a mark, and the bytes twice |
+
+The middle two were not built. Most logins come to a client that has never seen the email (64% in our runs of 30 s), and passing on needs every node to reach every client.
+
+**The rule is that of pages.** An unmarked row under its source's lease is known to match, so an unmarked entry is known to be the record. It took no new message.
+What is new is which writes mark: every one, since even a write that changes no field changes the version. A repair is the one change whose LSN is not its record's version, so it names that apart.
+
+**The bound** is 4 KB. A larger record is read at its base shard, and its writes place no mark. We did not measure other bounds.
+
+**What it gave.** On one machine, as medians of three runs in turn ([all runs](../bench/results/round-trips.md)):
+
+| ms, at 12,000 and 50,000 a second | With leases (08c7d5c) | One hop (2c19266) |
+|---|--:|--:|
+| A login's median | 0.94; 1.87 | 0.56; 0.97 |
+| The slower lookup's p99 | 4.0; 7.0 | 2.9; 5.6 |
+| CPU for an operation, µs | 647; 239 | 620; 233 |
+
+On [27 machines](../bench/results/round-trips.md#on-27-machines) a login's median is 1.2 to 1.3 times the bare round trip.
+
+**What it costs.** An update of an account now waits for a round trip to the index, and a dead index shard holds such updates up for one lease. The benchmark's mix has no such update
+but the change of an email, whose mark we now place beside its claim, so **we have not measured that cost**. A table that is updated far more often than it is looked up should use `check_on_read`.
+
+**Followers.** In a cluster with more nodes than the index has shards, clients used to share logins among all replicas. A follower has no marks, so they now go to the leader, and a follower that
+answers one names it. A follower still answers a hit while the leader is silent.
+
 ## How it was checked
 
 **The model** (`model/login.pml`) has one value, and two records on two base shards. They take it, change, grow too large to be carried, are written again unchanged, and let it go.

@@ -1,0 +1,29 @@
+# A sick node gives up leading
+
+**The problem.** One machine of 27 with 40 ms of delay took everyone's lookup p99 from 8 ms to 86, for as long as it lasted. A dead machine is replaced within a second, but nothing replaced a slow one.
+
+**The options.**
+
+| | Why, or why not |
+|---|---|
+| Clients hedge at a follower | A follower's page needs its leader, and writes do anyway. It would hide the delay from logins only. |
+| The catalog collects timings, and moves preferred leaders | It sees all zones, but hears once a second, and may be down or on the sick node. |
+| Followers depose a slow leader | Each sees one slow link, and cannot tell whose fault that is. |
+| **The node compares itself with its peers, and hands over** (chosen) | It alone sees that all its links are slow. Heartbeats carry all that it needs, and a hand-over loses no request. |
+
+Only the last was built. It reuses what a node does before a planned stop.
+
+**The rule.** Every 200 ms a node takes four signs: its round trip to the median peer, the time of a sync, how late its timers are, and the share of its segments that TCP sends again.
+It is slow if, in four windows of the last eight, one sign was four times what is usual for the median peer, plus a margin. It acts only if no peer is slow already.
+It stays sick for 3 s after that, twice as long with each relapse, and its shards then come back in steps. Its refusals tell clients to avoid it, so that each client learns once and not once for each shard.
+
+**What failed.**
+- *Round trips and syncs alone* (f09f336) found a delay and a slow disk, but neither 5% loss nor a fifth of the CPU. TCP repairs most losses on a busy link within a round trip. And a process
+  that runs for 4 ms in 20 adds only 7 ms to a trip, on a network whose usual one was 3. So those two got signs of their own (ac42a6d).
+- *A peer's last sample as the measure of the usual.* The simulation's disks are erratic, and all alike, and 14 of 61 schedules never settled. The usual is now a mean over 10 s, or the latest if that is more.
+- *Clocks that drift.* A round trip is timed across two heartbeats, less the time between them at the peer. Where one clock gains a quarter, that is 20 ms of nothing. It took three tries to get right:
+  such a link is now timed from neither end, and a node that can time none says so instead of repeating an old figure.
+
+**False alarms.** The first rule called three healthy nodes sick, for about 4 s each, in some eight minutes on 27 machines.
+
+**Measured** on 27 four-core machines at 20,000 operations a second, with 64 clients: [the figures](../bench/results/round-trips.md#a-sick-machine).

@@ -79,6 +79,13 @@ groups:
           summary: "{{ $labels.instance }} has found damage to its files. It repairs itself, but its disk may be failing."
           runbook: A damaged disk
 
+      - alert: LedgerlineNodeSick
+        expr: avg_over_time(ledgerline_sick[10m]) > 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than its peers, and leads nothing."
+          runbook: Slow or refused requests
+
       - alert: LedgerlineChecksOverdue
         expr: time() - min(ledgerline_oldest_check_timestamp_seconds) > 86400 or sum(ledgerline_shards_unchecked) > 0
         for: 2d

@@ -23,7 +23,10 @@ It stays sick for 3 s after that, twice as long with each relapse, and its shard
 - *A peer's last sample as the measure of the usual.* The simulation's disks are erratic, and all alike, and 14 of 61 schedules never settled. The usual is now a mean over 10 s, or the latest if that is more.
 - *Clocks that drift.* A round trip is timed across two heartbeats, less the time between them at the peer. Where one clock gains a quarter, that is 20 ms of nothing. It took three tries to get right:
   such a link is now timed from neither end, and a node that can time none says so instead of repeating an old figure.
+- *Handing back to a node that had been cut off.* Each leader saw only that its own link had healed, and for a second the lookups' p99 was 150 ms. The node now wants no leadership until
+  it reaches all its peers, or for 10 s. We inferred that cause and did not trace it, but three cuts since have had no such second.
 
-**False alarms.** The first rule called three healthy nodes sick, for about 4 s each, in some eight minutes on 27 machines.
+**False alarms.** On 27 machines the first rule called nodes that we had done nothing to sick three times in about three minutes, and the present one twice in as long. Each lasted 3 to 7 s. We do not know whether
+those virtual machines really were slow.
 
 **Measured** on 27 four-core machines at 20,000 operations a second, with 64 clients: [the figures](../bench/results/round-trips.md#a-sick-machine).

@@ -30,7 +30,14 @@ What is new is which writes mark: every one, since even a write that changes no 
 On [27 machines](../bench/results/round-trips.md#on-27-machines) a login's median is 1.2 to 1.3 times the bare round trip.
 
 **What it costs.** An update of an account now waits for a round trip to the index, and a dead index shard holds such updates up for one lease. The benchmark's mix has no such update
-but the change of an email, whose mark we now place beside its claim, so **we have not measured that cost**. A table that is updated far more often than it is looked up should use `check_on_read`.
+but the change of an email, whose mark we now place beside its claim. So we timed them apart, with a throwaway program: 5,000 a second for 8 s on five nodes, three times in turn, on a busy machine.
+
+| An update that keeps its email | Median, ms | p99, ms | CPU, µs |
+|---|--:|--:|--:|
+| The entry carries the record | 1.91, 2.08, 1.89 | 6.6, 9.2, 5.8 | 669, 728, 694 |
+| `check_on_read` | 1.20, 1.20, 1.15 | 4.3, 3.7, 6.4 | 572, 605, 552 |
+
+A table that is updated more often than it is looked up should use `check_on_read`.
 
 **Followers.** In a cluster with more nodes than the index has shards, clients used to share logins among all replicas. A follower has no marks, so they now go to the leader, and a follower that
 answers one names it. A follower still answers a hit while the leader is silent.

@@ -27,8 +27,9 @@ const (
 	smallReplyBytes = 1 << 10
 	// A session with more unsent than this is cut off once its account has used up its overdraft.
 	backlogBytes = 64 << 10
-	// A slow session has slowRequests read, and then waits for slowPause. That is more than refusals are allowed.
-	slowRequests, slowPause = 2, time.Millisecond
+	// A slow session has at most slowRequests read in each slowPause. That is more than refusals are allowed.
+	// To pause and resume a session costs the node more than many requests do, so the pauses are few and long.
+	slowRequests, slowPause = 32, 16 * time.Millisecond
 )
 
 var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()
@@ -49,8 +50,10 @@ type session struct {
 	waitUntil atomic.Pointer[time.Time]
 	// slowUntil, unless nil, is for how long it is read a few requests at a time. A cost that a shard finds
 	// is known late, and at full speed thousands more of the same would be on their way by then.
-	slowUntil  atomic.Pointer[time.Time]
-	slowlyRead int // its reader's
+	slowUntil atomic.Pointer[time.Time]
+	// A slow session has had batchRead requests read since batchBegan. Both are its reader's.
+	batchRead  int
+	batchBegan time.Time
 	// gone cancels its requests, and drops their replies.
 	gone atomic.Bool
 
@@ -114,6 +117,7 @@ func (s *session) releaseUnsent(written int) (released int) {
 
 // receive takes a serialized request, and keeps it: shards point into it. It returns an error if that is malformed.
 func (s *session) receive(message []byte) error {
+	s.batchRead++
 	fields := 0
 	if len(message) > uncountedBytes {
 		fields = grpcutil.CountFields(message, nativeRequest, limits.MaxFields)
@@ -209,7 +213,18 @@ func (r *request) respond(reply *wire.Reply) {
 // turnAway refuses a request that no shard has seen.
 func (s *session) turnAway(id uint64, size int, err *api.Error) {
 	_ = s.put(&api.NativeReply{Id: id, Error: err}, 0)
-	s.charge(limits.RefusalCost(size))
+	if s.charge(limits.RefusalCost(size)) {
+		s.waitAtLeast(slowPause)
+	}
+}
+
+// waitAtLeast keeps a session that is at its limit from being paused anew for each refusal.
+// Its account recovers meanwhile, so its rate is the same.
+func (s *session) waitAtLeast(wait time.Duration) {
+	until := time.Now().Add(wait)
+	if set := s.waitUntil.Load(); set == nil || set.Before(until) {
+		s.waitUntil.Store(&until)
+	}
 }
 
 // charge reports whether a cost has made the session wait.
@@ -228,18 +243,26 @@ func (s *session) charge(cost time.Duration) bool {
 // takeWait precedes the reading of each request, and returns how long the session must now go unread.
 func (s *session) takeWait() time.Duration {
 	if s.waitUntil.Load() != nil {
-		return time.Until(*s.waitUntil.Swap(nil))
+		if wait := time.Until(*s.waitUntil.Swap(nil)); wait > 0 {
+			return wait
+		}
 	}
 	until := s.slowUntil.Load()
 	if until == nil {
 		return 0
 	}
-	if time.Now().After(*until) {
+	now := time.Now()
+	if now.After(*until) {
 		s.slowUntil.CompareAndSwap(until, nil)
 	}
-	s.slowlyRead++
-	if s.slowlyRead%slowRequests == 0 {
-		return slowPause
+	if s.batchRead >= slowRequests {
+		s.batchRead = 0
+		if wait := s.batchBegan.Add(slowPause).Sub(now); wait > 0 {
+			return wait
+		}
+	}
+	if s.batchRead == 0 {
+		s.batchBegan = now
 	}
 	return 0
 }

@@ -42,7 +42,7 @@ type leader struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		reader: reader{m, term, cache.New(m.options.CacheBytes)}, term: term, electedAt: term.Now(),
+		reader: reader{m, term, cache.New(m.options.CacheBytes), &oversize{}}, term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{}, scanners: map[api.BuildID]*scanner{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,

@@ -18,7 +18,8 @@ type reader struct {
 	*machine
 	env shard.Replica
 	// records holds those last used, by key, as they are stored. Only a leader's reader has it.
-	records *cache.Cache
+	records  *cache.Cache
+	oversize *oversize
 }
 
 func (m *machine) Read(env shard.Replica) shard.Reader { return reader{machine: m, env: env} }
@@ -105,8 +106,15 @@ func (r reader) readMany(req *shard.Request, read *wire.Read) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}
-	reply, size, largest := &wire.ReadReply{Lsn: r.state.Lsn}, 0, 0
-	room := int(read.RecordBytes) * len(read.Keys)
+	r.reply(req, &wire.Reply{Result: &wire.Reply_Read{Read: r.readKeys(read)}})
+}
+
+// readKeys returns the records, or only how much room each needs if the read has too little.
+func (r reader) readKeys(read *wire.Read) *wire.ReadReply {
+	if r.oversize.overflows(read) {
+		return &wire.ReadReply{Lsn: r.state.Lsn, RecordBytes: uint32(r.oversize.bytes)}
+	}
+	reply, size, largest, room := &wire.ReadReply{Lsn: r.state.Lsn}, 0, 0, roomOf(read)
 	for _, key := range read.Keys {
 		stored := r.read(key)
 		reply.Records = append(reply.Records, stored.Record)
@@ -114,14 +122,16 @@ func (r reader) readMany(req *shard.Request, read *wire.Read) {
 		size += len(stored.Record)
 		largest = max(largest, len(stored.Record))
 		if room > 0 && size > room {
-			reply = &wire.ReadReply{Lsn: r.state.Lsn, RecordBytes: uint32(largest)}
-			break
+			if len(stored.Record) > room {
+				r.oversize.note(key, len(stored.Record))
+			}
+			return &wire.ReadReply{Lsn: r.state.Lsn, RecordBytes: uint32(largest)}
 		}
 		if size > maxReplyBytes {
 			break
 		}
 	}
-	r.reply(req, &wire.Reply{Result: &wire.Reply_Read{Read: reply}})
+	return reply
 }
 
 func (r reader) page(req *shard.Request, scan *api.ScanRequest) {

@@ -46,7 +46,7 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 		}
 	}
 	switch {
-	case l.table == nil:
+	case l.table == nil, l.oversize.overflows(req.GetRead()):
 	case req.GetWrite() != nil:
 		want(schema.WriteKey(l.table, req.GetWrite()))
 	case req.GetGet() != nil:
@@ -68,6 +68,7 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 
 // remember keeps what a commit that was just applied has made of its record.
 func (l *leader) remember(c *wire.Commit) {
+	l.oversize.forget(c.GetKey())
 	switch c.GetOp() {
 	case wire.Commit_CREATE, wire.Commit_REPLACE:
 		l.value = wire.Append(l.value[:0], l.storedBy(c))

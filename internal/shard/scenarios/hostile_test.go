@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,9 +54,9 @@ func TestAFullPageFetchesLittleMoreThanItReturns(t *testing.T) {
 	}
 	s.Run(time.Second)
 	fetched := 0
-	held := s.Hold(answered(check))
 	page := orders.query(&api.QueryRequest{Full: true})
 	for page.reply == nil {
+		held := s.Hold(answered(check)) // Steal ends it.
 		s.Run(moment)
 		for _, step := range held.Steal() {
 			fetched += step.Reply.SizeVT()
@@ -63,7 +64,7 @@ func TestAFullPageFetchesLittleMoreThanItReturns(t *testing.T) {
 		}
 	}
 	page.shows(words("0 1 2 3 4 5")...)
-	s.expect(fetched < 3<<20, "%d bytes were fetched for one page", fetched)
+	s.expect(fetched > 2<<20 && fetched < 3<<20, "%d bytes were fetched for one page", fetched)
 }
 
 func TestLargePagesAreFetchedOneAtATimeAndHoldUpNoSmallOne(t *testing.T) {
@@ -112,4 +113,36 @@ func TestAnAccountsLargePagesRestAndHoldUpNoOtherAccounts(t *testing.T) {
 	fullPage(2).succeedsAtOnce()
 	second.shows(words("0 1 2 3 4 5")...)
 	third.waits(home.Rest / 2).shows(words("0 1 2 3 4 5")...)
+}
+
+func TestASourceKnowsALargeRecordsSizeOnlyUntilItIsWritten(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	// write gives ann a body, and returns the room that her source asks of each of two pages.
+	write := func(bodyBytes int) (asked []int) {
+		s.put("ann", `"merchant":1,"open":true,"at":1,"body":%q`, strings.Repeat("x", bodyBytes)).succeeds()
+		s.Run(time.Second)
+		for range 2 {
+			page := orders.query(&api.QueryRequest{Full: true})
+			for page.reply == nil {
+				held := s.Hold(answered(check))
+				s.Run(moment)
+				for _, step := range held.Steal() {
+					if room := step.Reply.GetRead().GetRecordBytes(); room > 0 {
+						asked = append(asked, int(room)/1000)
+					}
+					step.Take()
+				}
+			}
+			page.shows("ann")
+		}
+		return asked
+	}
+	for _, want := range []struct {
+		bodyBytes int
+		asked     []int
+	}{{390_000, []int{390, 390}}, {100_000, []int{100, 100}}, {10, nil}} {
+		asked := write(want.bodyBytes)
+		s.expect(slices.Equal(asked, want.asked), "for %d bytes the source asked for %v KB", want.bodyBytes, asked)
+	}
 }

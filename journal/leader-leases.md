@@ -36,6 +36,59 @@ On [27 machines](../bench/results/round-trips.md#on-27-machines) a page's median
 **A hand-over** releases the followers, so its leader renounces the lease for the rest of the term: the message may arrive at any later time. If the hand-over fails, the leader makes
 another to any fit follower, since only a new term can have a lease again.
 
+## The rival: the client asks
+
+The Go client sends a query to the index shard's leader, and at the same time asks that shard's followers for their terms. A follower's node answers straight from
+the session, without its lane. The leader answers at once, and names its term, its voters and the hash of its crash vector. The page stands once a majority of
+those voters, asked by this very call, know no later term. If they disagree, or are silent for 25 ms, the query is sent again and the leader makes the round. So it does for any try but
+the first, and for coalesced queries. No clock is trusted. Calls between shards work this way.
+
+7089f1b has it, and d139dd0 removes it. At 7089f1b `LEDGERLINE_LOOKUPS` chooses `round` (neither), `lease`, `client` or `client-one`, which asks only one follower, drawn at random.
+In all but `lease` no promise is given or presumed, and a leave mark needs a round. Recorded histories under cuts, freezes and hand-overs were clean for `client` (60 s, 3 nodes)
+and, without hand-overs, for `client-one` (40 s, 5 nodes). With the check disabled, the same recorder found 246 stale or missed logins in 40 s. The simulation never ran it.
+
+**Steady load.** Nine nodes and 64 clients on 32 cores that ran nothing else, three runs each in turn, with 50,000 accounts and 150,000 orders:
+`bench sweep --rates 12000,50000 --duration 6s --warmup 2s`. Each cell has the median run, and the range where it matters. Waits are in milliseconds, and CPU in µs for each operation.
+Packets are all TCP segments on the machine, replication and the floor's included, for each operation. No run had an error or a wrong answer.
+
+| Rate | Mode | Login p50 | Page p50 | Slower lookup's p99 | The floor's p99 | Close p50 | Servers' CPU | Generator's CPU | Packets |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12,000 | `round` | 0.86 (0.82–0.88) | 0.88 | 2.7 (2.4–2.9) | 1.7 | 2.5 | 636 (634–666) | 182 | 10.7 |
+| | `lease` | 0.54 (0.48–0.57) | 0.56 | 2.4 (1.9–2.5) | 1.8 | 2.2 | 631 (610–640) | 189 | 8.3 |
+| | `client` | 0.64 (0.59–0.68) | 0.66 | 2.9 (1.9–3.2) | 2.3 | 2.5 | 660 (638–671) | 263 | 10.9 |
+| | `client-one` | 0.65 (0.58–0.66) | 0.67 | 3.1 (2.3–3.2) | 2.0 | 2.5 | 652 (616–663) | 224 | 10.1 |
+| 50,000 | `round` | 1.69 (1.67–1.93) | 1.72 | 7.5 (7.0–10) | 5.4 | 5.8 | 243 (242–273) | 130 | 6.3 |
+| | `lease` | 1.01 (0.92–1.14) | 1.04 | 6.1 (6.1–7.5) | 5.5 | 5.6 | 234 (229–246) | 129 | 5.3 |
+| | `client` | 1.25 (1.09–1.38) | 1.29 | 6.9 (6.0–12) | 5.2 | 7.2 | 252 (243–262) | 159 | 7.3 |
+| | `client-one` | 1.25 (1.16–1.29) | 1.29 | 6.9 (6.5–7.6) | 4.6 | 6.5 | 249 (236–254) | 151 | 6.5 |
+
+**Faults.** The same machine at 20,000 a second. The busiest node was killed, and restarted 5 s later. Then the busiest was stopped by SIGTERM, which hands its
+leaderships over, and restarted likewise. That is `bench failover --token-holders 500`, altered to send SIGTERM and to allow 5 s instead of 10. All three runs are shown. No request failed.
+
+| | `round` | `lease` | `client` |
+|---|--:|--:|--:|
+| Lookup p99 in the 3 s before, by second | 2.9–5.5 | 2.1–4.6 | 2.3–5.7 |
+| Kill: lookup p99 in its second | 4.0, 3.3, 4.4 | **132, 59**, 5.2 | 4.5, **75, 46** |
+| Kill: the worst of the next four seconds | 14, 15, 11 | 10, 8.3, 13 | 16, 12, 23 |
+| Kill: slowest lookup | 44, 43, 33 | 222, 110, 92 | 38, 178, 237 |
+| Kill: slowest create or close | 45, 65, 121 | 244, 103, 93 | 41, 176, 164 |
+| Hand-over: lookup p99 in its second | 3.9, 3.7, 4.0 | 7.3, 20, 3.1 | 6.8, 4.6, 3.1 |
+| Hand-over: slowest lookup | 18, 12, 10 | 305, 342, 27 | 246, 317, 14 |
+| Hand-over: slowest create or close | 340, 319, 328 | 328, 360, 146 | 289, 332, 163 |
+| Restart: the worst second's p99, of six restarts | 5.1 | 4.5 | 9.5 |
+| Restart: slowest lookup | 20 | 14 | 24 |
+
+We also killed a node at 3,000 a second, on a machine whose load average was 30 to 40. There the slowest lookup took 36, 23 and 11 ms with `round`, 98, 95 and 79 with `lease`,
+and 18, 15 and 6 with `client`. In a hand-over it took 8, 7 and 14; 12, 60 and 7; and 74, 13 and 15.
+
+**What it shows**
+- The lease wins while all is well. The client's round saves about two thirds of what the lease saves of the median. But it costs the application 23 to 39% more CPU than the lease,
+  the servers 5 to 8% more, and a third more packets. Asking one follower saves part of that. The p99s' ranges overlap, since the floor's own tail is most of them.
+- The lease pays when a node dies: about 60 to 80 ms more for the slowest lookup than with `round`, and once 180. One run in three had a second whose p99 was over 100 ms.
+- We expected the client's round to fail over as `round` does. It did at the light load, but in two runs of three at 20,000 it was as slow as the lease. We did not find out why.
+- Nor do we know why a stopping node holds some write for 150 to 360 ms in every mode, and in two runs of three some lookup too, with `lease` and `client` alike. A restart costs nothing that we could see.
+- Not measured: a frozen node, real networks, and `client-one` under faults. HTTP and gRPC callers got nothing from the rival as built, while the lease serves them too.
+
 ## How it was checked
 
 **The model** (`model/leader.pml`) says that nobody is elected while the leader counts on its lease. Followers' clocks gain a quarter, the leader may be suspended or

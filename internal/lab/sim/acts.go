@@ -10,8 +10,8 @@ import (
 
 func (w *world) playActs(load *workload) {
 	length, acts := between(w.schedule, 2*time.Second, 10*time.Second), oneOf(w.schedule, 1, 1, 1, 1, 1, 1, 2, 3)
-	if w.damaging {
-		acts = 3
+	if w.aim != nil {
+		acts = len(w.aim.losses)
 	}
 	more := func() bool {
 		if w.succession {
@@ -44,9 +44,9 @@ func (w *world) drawLoss() func() {
 	case w.succession:
 		return oneOf(w.schedule, w.emptyDisk, w.emptyDisk, w.loseMachine)
 	case w.suspect.founders() > 0 && w.chance(70):
-		return w.emptyDisk
-	case w.damaging:
-		return oneOf(w.schedule, w.damageTwoLogs, w.damageDisk)
+		return w.emptyFounder
+	case w.aim != nil:
+		return func() { w.aim.losses[w.act](w) }
 	case w.act == 0 && w.chance(40):
 		return nil
 	case w.chance(30):

@@ -45,6 +45,16 @@ func (w *world) grow() {
 	w.rest()
 }
 
+// emptyFounder often keeps the others from dialling the founder, until it has bootstrapped a second cluster.
+func (w *world) emptyFounder() {
+	m := w.suspect
+	w.emptyDisk()
+	if w.chance(40) {
+		w.cut(m.String()+" is cut off", 2*longest, func(from, to *machine) bool { return from == m || to == m })
+		w.faultsUntil = max(w.faultsUntil, w.now+2*longest)
+	}
+}
+
 func (m *machine) findCluster(run uint64) {
 	m.joining, m.dark, m.blank = true, false, &blankStart{at: m.now, run: run}
 	m.decide()

@@ -20,7 +20,11 @@ func (w *world) giveUpMidMove() {
 	w.faultsUntil = max(w.faultsUntil, w.now+moveWithin)
 	w.during(moveWithin, func() { w.onRemoval = nil })
 
-	w.onRemoval = func(leader *machine) {
+	w.onRemoval = func(shard api.ShardID, leader *machine, _ api.ReplicaID) {
+		if shard != api.CatalogShard {
+			return
+		}
+		w.onRemoval = nil
 		members := w.view.Shard(api.CatalogShard).Members
 		newcomer := w.homes[members[len(members)-1].Node]
 		apart := func(m *machine) bool { return m == leader || m == newcomer }
@@ -37,13 +41,11 @@ func (w *world) giveUpMidMove() {
 }
 
 func (p *process) springTrap(shard api.ShardID, e *raftpb.Entry) {
-	if p.onRemoval == nil || shard != api.CatalogShard || e.GetType() != raftpb.EntryConfChange || p.truths[shard].leader() != p {
+	if p.onRemoval == nil || e.GetType() != raftpb.EntryConfChange || p.truths[shard].leader() != p {
 		return
 	}
 	change := &raftpb.ConfChange{}
 	if proto.Unmarshal(e.Data, change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode {
-		trap := p.onRemoval
-		p.onRemoval = nil
-		trap(p.machine)
+		p.onRemoval(shard, p.machine, api.ReplicaID(change.GetNodeId()))
 	}
 }

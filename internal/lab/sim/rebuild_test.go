@@ -107,7 +107,7 @@ func TestARebuildThatIsTooSlowDoesNotFillTheDisk(t *testing.T) {
 		leader.links[target.number].slow++
 		for range 12 {
 			w.sleep(2 * time.Second)
-			if stored, taken := leader.storedBytes(), target.storedBytes(); stored > rebuiltBytes*11/10+2*taken {
+			if stored, taken := leader.storedBytes(), min(target.storedBytes(), rebuiltBytes); stored > rebuiltBytes*11/10+2*taken {
 				w.fail("the leader stores %d bytes for a shard of %d, of which the follower has %d", stored, rebuiltBytes, taken)
 			}
 		}

@@ -114,8 +114,8 @@ type world struct {
 	givingUp bool
 	// othersMayBeOld says that a store other than the suspect's first has lost its marker in this act.
 	othersMayBeOld bool
-	// onRemoval, unless nil, is called when the catalog's leader next applies the removal of a member.
-	onRemoval func(leader *machine)
+	// onRemoval, unless nil, is called when a shard's leader applies the removal of a member.
+	onRemoval func(shard api.ShardID, leader *machine, removed api.ReplicaID)
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the restart rule's messages
@@ -162,8 +162,10 @@ type settings struct {
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
 	deposing bool
-	// A dropping schedule does nothing but reuse names, and a damaging one damages a disk in every act.
-	dropping, damaging bool
+	// A dropping schedule does nothing but reuse names.
+	dropping bool
+	// aim is nil unless the losses are chosen for a rare coincidence.
+	aim *aim
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -195,12 +197,12 @@ func Run(seed uint64, trace Trace) (result Result) {
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
 		maxTombstones:      oneOf[uint64](s, 0, 2),
 		upgrading:          s.chance(20),
-		succession:         s.chance(8),
+		succession:         s.chance(8) && aimOf(seed) == nil,
 		checks:             consistency.Options{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},
 		drifting:           s.chance(40),
 		deposing:           s.chance(5),
 		dropping:           seed%25 == 9,
-		damaging:           seed%25 == 13,
+		aim:                aimOf(seed),
 		suspending:         s.chance(50),
 		grown:              s.chance(15),
 	}}
@@ -275,8 +277,8 @@ func (w *world) found() {
 	switch {
 	case w.dropping:
 		size = 5
-	case w.damaging:
-		size = 3 // Any two machines then share every shard.
+	case w.aim != nil:
+		size = w.aim.machines
 	}
 	for range size {
 		founders, runs = append(founders, w.newMachine().identity()), append(runs, w.rand.Uint64()|1)

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// Some rules matter only in a coincidence that faults at random bring about once in thousands of schedules.
+// So two seeds in 25 have their losses chosen for them. All their other faults are drawn as usual.
+
+// An aim is the size of a cluster, and what befalls its suspect in each act.
+type aim struct {
+	machines int
+	losses   []func(*world)
+}
+
+func aimAt(machines int, losses ...func(*world)) *aim { return &aim{machines, losses} }
+
+// aimOf returns nil if a seed's losses are to be drawn.
+func aimOf(seed uint64) *aim {
+	switch seed % 25 {
+	case 13: // Any two of three machines share every shard.
+		return aimAt(3, (*world).damageTwoLogs, (*world).damageDisk, (*world).damageTwoLogs)
+	case 19:
+		rare := []*aim{
+			aimAt(3, (*world).damageLog, (*world).loseBesideRestarts),
+			aimAt(3, (*world).tearSnapshots, (*world).tearSnapshots),
+			aimAt(3, (*world).loseLeaderAtRemoval),
+			aimAt(3, (*world).cloneNewcomer, (*world).cloneNewcomer),
+			aimAt(3, (*world).loseLongestLog, (*world).loseLongestLog),
+			aimAt(5, (*world).deposeBaseLeaders),
+		}
+		return rare[seed/25%uint64(len(rare))]
+	}
+	return nil
+}
+
+// loseBesideRestarts loses the suspect, and restarts the others' processes. Their markers must spare them an operator.
+func (w *world) loseBesideRestarts() {
+	w.loseSuspect()
+	for _, m := range w.othersThan(w.suspect) {
+		m.keepDown(w.upTo(time.Second), false)
+	}
+}
+
+// tearSnapshots has the suspect copy every shard anew, and then sets its engine back, often into the middle of a copy.
+func (w *world) tearSnapshots() {
+	m := w.suspect
+	if p := m.process; p != nil {
+		for _, s := range w.view.Shards() {
+			p.do(func() { p.host.Rebuild(s.Id, "a fault") })
+		}
+	}
+	w.strikeLater(time.Second+w.upTo(2*time.Second), func(d *disk) {
+		w.note("the engine of %s goes back", m)
+		d.engine.GoBack(w.rand)
+	})
+}
+
+// loseLeaderAtRemoval keeps the members that stay from hearing that a removal is committed, and soon loses the leader that knows.
+func (w *world) loseLeaderAtRemoval() {
+	const moveWithin = 6 * time.Second
+	drained := w.victim()
+	w.addMachine()
+	w.inject(time.Second, func() { w.drain(drained, moveWithin) })
+	w.faultsUntil = max(w.faultsUntil, w.now+moveWithin)
+	w.during(moveWithin, func() { w.onRemoval = nil })
+
+	w.onRemoval = func(shard api.ShardID, leader *machine, removed api.ReplicaID) {
+		if shard == api.CatalogShard {
+			return // It must go on, to tell the removed replica's node.
+		}
+		w.onRemoval = nil
+		d := between(w.schedule, time.Second/2, 2*time.Second)
+		w.note("for %v: the members that stay in shard %d hear nothing of its log", d, shard)
+		for _, member := range w.view.Shard(shard).GetMembers() {
+			if m := w.homes[member.Node]; m != nil && m != leader && member.Replica != removed {
+				m.stranded = shard
+				w.during(d+time.Second/2, func() { m.stranded = 0 })
+			}
+		}
+		w.faultsUntil = max(w.faultsUntil, w.now+d+time.Second)
+		w.inject(d, func() {
+			w.suspect = leader
+			w.loseSuspect()
+		})
+	}
+}
+
+// loseLongestLog lets the suspect's logs get ahead, and cuts all power. It is lost soon after it has told the others where they end.
+func (w *world) loseLongestLog() {
+	m, ahead := w.suspect, between(w.schedule, time.Second/10, time.Second/2)
+	w.cut("nothing leaves "+m.String(), ahead, func(from, _ *machine) bool { return from == m })
+	w.faultsUntil = max(w.faultsUntil, w.now+2*time.Second)
+	w.inject(ahead, func() {
+		const dark = time.Second / 4
+		for _, each := range w.machines {
+			each.keepDown(dark, true)
+		}
+		w.inject(dark+w.upTo(time.Second/2), w.loseSuspect)
+	})
+}
+
+// deposeBaseLeaders loses nothing. Leaders are replaced without their hearing of it, while index shards on other machines can still ask them.
+func (w *world) deposeBaseLeaders() {
+	const times, gap = 6, 1500 * time.Millisecond
+	w.faultsUntil = max(w.faultsUntil, w.now+times*gap)
+	for n := range time.Duration(times) {
+		w.inject(n*gap, func() {
+			shard := oneOf(w.schedule, w.view.TableNamed(oneOf(w.schedule, users, orders)).Ranges...).Shard
+			if t := w.truths[shard]; t != nil && t.term != 0 && t.leader().alive() {
+				followers := slices.DeleteFunc(w.holders(shard), func(m *machine) bool { return m == t.leader().machine })
+				w.estrange(t.leader(), followers, gap/2)
+			}
+		})
+	}
+}

@@ -11,7 +11,7 @@ import (
 func (w *world) playActs(load *workload) {
 	length, acts := between(w.schedule, 2*time.Second, 10*time.Second), oneOf(w.schedule, 1, 1, 1, 1, 1, 1, 2, 3)
 	if w.aim != nil {
-		acts = len(w.aim.losses)
+		acts, w.aim.load = len(w.aim.losses), load
 	}
 	more := func() bool {
 		if w.succession {
@@ -46,7 +46,7 @@ func (w *world) drawLoss() func() {
 	case w.suspect.founders() > 0 && w.chance(70):
 		return w.emptyFounder
 	case w.aim != nil:
-		return func() { w.aim.losses[w.act](w) }
+		return func() { w.aim.losses[w.act](w.aim.load) }
 	case w.act == 0 && w.chance(40):
 		return nil
 	case w.chance(30):

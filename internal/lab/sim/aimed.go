@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 )
 
 // Some rules matter only in a coincidence that faults at random bring about once in thousands of schedules.
@@ -13,24 +14,27 @@ import (
 // An aim is the size of a cluster, and what befalls its suspect in each act.
 type aim struct {
 	machines int
-	losses   []func(*world)
+	losses   []func(*workload)
+	load     *workload // once the acts have begun
 }
 
-func aimAt(machines int, losses ...func(*world)) *aim { return &aim{machines, losses} }
+func aimAt(machines int, losses ...func(*workload)) *aim {
+	return &aim{machines: machines, losses: losses}
+}
 
 // aimOf returns nil if a seed's losses are to be drawn.
 func aimOf(seed uint64) *aim {
 	switch seed % 25 {
 	case 13: // Any two of three machines share every shard.
-		return aimAt(3, (*world).damageTwoLogs, (*world).damageDisk, (*world).damageTwoLogs)
+		return aimAt(3, (*workload).damageTwoLogs, (*workload).damageDisk, (*workload).damageTwoLogs)
 	case 19:
 		rare := []*aim{
-			aimAt(3, (*world).damageLog, (*world).loseBesideRestarts),
-			aimAt(3, (*world).tearSnapshots, (*world).tearSnapshots),
-			aimAt(3, (*world).loseLeaderAtRemoval),
-			aimAt(3, (*world).cloneNewcomer, (*world).cloneNewcomer),
-			aimAt(3, (*world).loseLongestLog, (*world).loseLongestLog),
-			aimAt(5, (*world).deposeBaseLeaders),
+			aimAt(3, (*workload).damageLog, (*workload).loseBesideRestarts),
+			aimAt(3, (*workload).tearSnapshots, (*workload).tearSnapshots),
+			aimAt(3, (*workload).loseLeaderAtRemoval),
+			aimAt(3, (*workload).cloneNewcomer, (*workload).cloneNewcomer),
+			aimAt(3, (*workload).loseLongestLog, (*workload).loseLongestLog),
+			aimAt(5, (*workload).deposeBaseLeaders),
 		}
 		return rare[seed/25%uint64(len(rare))]
 	}
@@ -104,16 +108,35 @@ func (w *world) loseLongestLog() {
 }
 
 // deposeBaseLeaders loses nothing. Leaders are replaced without their hearing of it, while index shards on other machines can still ask them.
-func (w *world) deposeBaseLeaders() {
+func (l *workload) deposeBaseLeaders() {
 	const times, gap = 6, 1500 * time.Millisecond
-	w.faultsUntil = max(w.faultsUntil, w.now+times*gap)
+	l.faultsUntil = max(l.faultsUntil, l.now+times*gap)
 	for n := range time.Duration(times) {
-		w.inject(n*gap, func() {
-			shard := oneOf(w.schedule, w.view.TableNamed(oneOf(w.schedule, users, orders)).Ranges...).Shard
-			if t := w.truths[shard]; t != nil && t.term != 0 && t.leader().alive() {
-				followers := slices.DeleteFunc(w.holders(shard), func(m *machine) bool { return m == t.leader().machine })
-				w.estrange(t.leader(), followers, gap/2)
+		l.inject(n*gap, func() {
+			shard := oneOf(l.schedule, l.view.TableNamed(orders).Ranges...).Shard
+			t := l.truths[shard]
+			if t == nil || t.term == 0 || !t.leader().alive() {
+				return
+			}
+			followers := slices.DeleteFunc(l.holders(shard), func(m *machine) bool { return m == t.leader().machine })
+			if len(followers) == 0 {
+				return
+			}
+			l.estrange(t.leader(), followers, gap/2)
+			for range 12 {
+				l.inject(between(l.schedule, lease.PromiseTime, gap/2), func() { l.writeAndReadFull(oneOf(l.schedule, followers...)) })
 			}
 		})
 	}
+}
+
+// writeAndReadFull writes an order by way of a machine, and then has an index read whole records from the base shards.
+func (l *workload) writeAndReadFull(first *machine) {
+	c := l.newClient("stray")
+	c.first = first.disk.node
+	l.running++
+	c.write(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), func(*api.WriteReply) {
+		match := fields{"merchant": l.anyValue(l.open)}
+		c.query(&api.QueryRequest{Table: orders, Index: l.open.Name, Match: match.Encode(), Full: true}, func(*api.QueryReply) { l.running-- })
+	})
 }

@@ -63,7 +63,7 @@ type Stats struct {
 	Damaged, DamagedPairs                     int
 	Compared, Differences, Fives              int
 	Drops, Upgrades, TooOld                   int
-	Leased                                    int
+	Leased, ReadsChecked                      int
 	Random                                    RandomStats
 }
 
@@ -76,7 +76,7 @@ func (s *Stats) Add(t Stats) {
 		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
-		s.Leased + t.Leased,
+		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked,
 		s.Random.plus(t.Random),
 	}
 }

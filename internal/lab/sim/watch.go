@@ -28,7 +28,7 @@ type truth struct {
 	entries map[uint64]uint64
 	leaders map[api.Term]*process // by term
 	term    api.Term              // the latest that had a leader
-	pushed  api.LSN               // the highest LSN that any leader has pushed
+	reached api.LSN               // the highest LSN of a change that any replica has applied, or any leader pushed
 	// altered says that a fault has made a replica differ.
 	altered bool
 	// partial says that the log began before this truth did, so that commands have no digests.
@@ -135,6 +135,9 @@ func (w *watched) Apply(command []byte) any {
 	result := w.Machine.Apply(plain)
 	if commit, ok := result.(*wire.Commit); ok && first {
 		w.noteCommit(commit)
+		for _, m := range commit.Mutations {
+			t.reached = max(t.reached, m.Version)
+		}
 	}
 	return result
 }
@@ -158,7 +161,7 @@ func (w *watched) Read(env shard.Replica) shard.Reader {
 
 // A stale read at a base shard reaches a client only if its very record has
 // changed, which is too rare to find. So every such read is held to the last
-// change that the shard had pushed to anybody. A mark is held to the latest term likewise.
+// change that any replica had applied. A mark is held to the latest term likewise.
 
 type watchedLeader struct {
 	shard.Leader
@@ -186,24 +189,36 @@ func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duratio
 		e.After(held, func() { e.Call(to, req, timeout, done) })
 		return
 	}
-	var pushed api.LSN
+	e.Replica.Call(to, req, timeout, e.checking(to, req, done))
+}
+
+func (e watchedEnv) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	e.Replica.CallFor(parent, to, req, timeout, e.checking(to, req, done))
+}
+
+// checking holds the reply to a call that is about to be made to what its shard has done by now.
+func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Reply)) func(*wire.Reply) {
+	var reached api.LSN
 	var term api.Term
-	if t := e.process.truths[to]; t != nil {
-		pushed, term = t.pushed, t.term
+	if t := w.process.truths[to]; t != nil {
+		reached, term = t.reached, t.term
 	}
-	sent := e.process.now
-	e.Replica.Call(to, req, timeout, func(reply *wire.Reply) {
-		if read := reply.GetRead(); read != nil && read.Lsn < pushed {
-			e.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was pushed", e.id, to, read.Lsn, pushed)
+	sent := w.process.now
+	return func(reply *wire.Reply) {
+		if read := reply.GetRead(); read != nil {
+			w.process.stats.ReadsChecked++
+			if read.Lsn < reached {
+				w.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was committed", w.id, to, read.Lsn, reached)
+			}
 		}
 		if marked := reply.GetMarkedInTerm(); marked != 0 && marked < term {
-			e.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", e.id, marked, term, to)
+			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
 		if feed := reply.GetFeed(); feed.GetLease() {
-			e.truth.granted = append(e.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.SourceLeaseTime})
+			w.truth.granted = append(w.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.SourceLeaseTime})
 		}
 		done(reply)
-	})
+	}
 }
 
 type watchedTerm struct {
@@ -215,7 +230,11 @@ func (t watchedTerm) Call(to api.ShardID, req *wire.Request, timeout time.Durati
 	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
 }
 
+func (t watchedTerm) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	watchedEnv{t.Term, t.watched}.CallFor(parent, to, req, timeout, done)
+}
+
 func (t watchedTerm) Tell(to shard.Address, req *wire.Request) {
-	t.truth.pushed = max(t.truth.pushed, req.GetFeed().GetThrough())
+	t.truth.reached = max(t.truth.reached, req.GetFeed().GetThrough())
 	t.Term.Tell(to, req)
 }

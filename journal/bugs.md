@@ -88,6 +88,8 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A node with a fast clock, whose round trips its peers refuse to time, went on reporting an outdated mean. Healthy peers compared themselves with that, and stayed sick for good. | The tests of sickness had clocks that differ, but none that drifts. About one schedule in 170 met it. | A node that has timed no trip in its last window reports none. | `TestANodeThatCanTimeNoTripMakesNoPeerLookSlow` |
 | If a table was created again with other key fields, a retry got `invalid`, which says that nothing was written, although the old table may have taken its first try. | The client refused it before any shard saw its id, and the documents excused that. | The retry goes to a shard, which has the digest of the old table's ids. It is `invalid` only if that does not hold it. | `TestHTTP`, "a retry to a table with another key" |
 | Now and then a node took all of its `--memory`, up to 16 GiB, as it started. It reserves address space by one large allocation, and Go clears all of that if its first page has been used before. | It hit 4 starts of 120, and showed only as a benchmark's peak memory. | The allocation is not cleared: 0 starts of 120. | `TestAReservationTakesNoMemoryThoughItBeginsInUsedPages` |
+| Pacing a flood of forged tokens more than doubled its node's CPU, since the session was paused for each refusal or two. | The tests counted refusals, and not pauses. | [Few, long pauses](hostile-clients.md#forged-tokens-and-the-first-moment-of-large-pages) at the same rate. | `TestAFloodOfRefusalsKeepsItsRateWithFewPauses` |
+| Large pages that began together each had every source load a large record for its size, and other lookups waited up to 35 ms. | The tests counted the bytes that sources sent, and not those that they loaded. | A source remembers the size. | Only `BenchmarkShop` shows the saving. `TestASourceKnowsALargeRecordsSizeOnlyUntilItIsWritten` holds that the size is never stale. |
 
 ## Found by the simulation
 

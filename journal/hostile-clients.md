@@ -2,7 +2,7 @@
 
 **In short.** Every call is charged to an account, and an account may hold three times what is still free: of connections, of memory, and of a shard's places.
 What takes time and holds nothing goes through a leaky bucket for each account. Under eight attacks no lookup of a bystander failed, and no node of 512 MiB took more than 310.
-Our goal was that the bystander's p99 at most doubles. **It does not yet always hold**: under large pages it rose 1.5 to 2.3 times (8 to 10 before), and beside the widest table that is accepted 2.1 to 3.3 times (7 to 12 before). Under forged tokens it rose 1.8 to 3.1 times.
+Our goal was that the bystander's p99 at most doubles. **It does not yet always hold**: under large pages it rose up to 2.4 times (8 to 10 before), and beside the widest table that is accepted 2.1 to 3.3 times (7 to 12 before). Under forged tokens it rose 1.0 to 1.6 times in eight runs, but 3.0 and 5.3 times in the two whose calm p99 was under 1 ms.
 
 ## The problem
 
@@ -94,7 +94,7 @@ On a quiet machine the calm p99 is about 0.8 ms, so the ratios there may be wors
 | A table of 300 shards with an index of 112 | 1.7, 11.4; 1.6, 15.7; 1.2, 13.6 | **1.9, 3.9; 1.5, 4.0; 1.3, 4.3** |
 | Forged tokens, at a load of 100 to 150 | not measured | **1.0, 3.1; 0.8, 1.7; 0.9, 2.7**; 0.7, 1.3 |
 
-One run of each of the other five attacks gave ratios of 0.7 to 1.4. We have not yet looked for the wait under forged tokens.
+One run of each of the other five attacks gave ratios of 0.7 to 1.4.
 
 **Large pages.** We had believed that the throttle held them to 50 MB a second. But it waits after the work, and for 2 s at most, so 100 readers get 50 pages a second whatever those cost.
 Three steps, with the attacked p99 of one short run after each, against a calm of 0.7 to 0.9:
@@ -112,8 +112,34 @@ The runs above cannot tell before from after. One more run before gave 1.0 and 3
 **The wide table.** All its 33,600 refreshes wait for ReadIndex rounds, and a round's answer is an urgent event, which cannot yield. One frame of answers kept a lane for up to 25 ms.
 Routine work now goes on in an ordinary event, and the stretches of over 0.4 ms fell from 410 to 130 ms in 3 s on three nodes. What remains is decoding the frames on the loop, and a collection of 15 to 30 ms every second or two.
 
+## Forged tokens, and the first moment of large pages
+
+**Forged tokens.** We expected the fetches and barriers at the source to be the cost. They were not: it was our own pacing. A session at its limit was paused and resumed about once a millisecond,
+and each time takes a timer, two changes to the poller and the waking of threads. The profile was half system calls and a third Go's scheduler. Three rounds of 3 s for each row, at a load of 45 to 75:
+
+| Option | CPU of the index shard's node in a round, s (calm: 0.3 to 0.4) | Bystander's p90, ms (calm: 0.4 to 0.5) | |
+|---|--:|--:|---|
+| Before | 0.78 to 0.93 | 0.64 to 0.86 | |
+| After a refuted token, the account's tokens cause no fetch for 50 ms | 0.79 to 0.82 | 1.07 to 1.32 | It spared only the source. Dropped. |
+| A shard's refusal costs 20 ms, not 1 | 0.39 to 0.48 | 0.42 to 0.48 | The best figures. But 50 bad tokens or cursors a second, passed on from an application's users, would stall all its lookups. Dropped. |
+| **The same 1,000 refusals a second, with pauses of 16 ms** | 0.42 to 0.50 | 0.48 to 0.55 | Kept. A slow session that sends under 2,000 requests a second now waits only for what it owes. |
+
+**Large pages.** With a hundred readers starting at once, the worst lookup of the first 50 ms took 9 to 24 ms. We had blamed the handshakes, but those alone gave 4 to 10, and the readers on open connections 17 to 35.
+Before any page was known to be large, each had every source load a record of 400 KB, only to learn its size. A source's leader now remembers the last such record's size until it is written (`base/oversize.go`). That gave 6 to 8 ms.
+
+The benchmark's p99 in ms, calm and then attacked, in the order of the runs. Before and after ran by turns, or side by side on other CPUs. The load was 30 to 75, the priority ordinary, and no lookup failed.
+
+| Attack | Before | After |
+|---|---|---|
+| Forged tokens | 3.6, 5.0; **2.0, 4.6**; 3.5, 4.3; 3.6, 5.0; 8.4, 7.5; 2.5, 4.3; 2.8, 4.7; 2.8, 5.0; 3.0, 4.7; **1.0, 4.9** | 2.9, 4.0; 3.6, 4.7; 4.2, 4.2; 2.3, 3.8; **0.8, 4.4**; 2.9, 4.2; 2.8, 3.9; 3.0, 3.9; 2.8, 3.5; **0.9, 2.7** |
+| 100 readers of full pages | 2.3, 4.0; 2.6, 4.6; 3.2, 5.4; 1.4, 2.8; **1.1, 2.5** | 3.9, 4.5; 19.9, 5.2; 0.9, 1.5; **0.8, 1.8**; 2.7, 3.3 |
+
+A calm p99 of 3 ms is other work on the machine, and flatters the ratio. So these runs show less cost, but not that the goal is met.
+
 ## What is left
 
+- A new session is read at full speed until its first refusals come back, so a flood seems to begin with about a thousand forged tokens at once. We suspect that, and the batches of 32, for what remains.
+- Forged tokens by HTTP or plain gRPC still wait one by one, and were not measured.
 - A flood of valid, ordinary lookups is only shed. The bystander is not refused, but waits in the same lane.
 - Many keys, or many addresses, together leave little: 1/(3k+1) for k of them. A flood from the caller's own address can evict it in mid-handshake.
 - Gets and scans of large records, and pages that are large by their included fields, have no rests.

@@ -55,7 +55,6 @@ machines, and each file says how far to trust its own.
 - [leader-leases](leader-leases.md): lookups without a round.
 - [one-hop-login](one-hop-login.md): entries that carry their records.
 - [hostile-clients](hostile-clients.md): one rule for sharing a node, and what a stranger may cost.
-- [cpu-per-operation](cpu-per-operation.md): what the checks cost, and why a bare echo is slow beside the nodes.
 
 **Testing**
 - [follower-pages](follower-pages.md): the parts of an index shard, and how a follower learns its lag.

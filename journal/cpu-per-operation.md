@@ -1,9 +1,47 @@
-# Where 7% of CPU went, and why a bare echo is slow beside us
+# Less work for each operation
+
+**The problem.** At 70,000 operations a second the nodes' profile was flat: system calls 18%, allocation 14%, Raft 9%, the engine's
+reads 10% and its commits and flushes 7%. Much of the time was spent waiting for memory, so we looked for reads and copies to leave out.
+
+**The measure** is `bench steady` on three nodes with a third of the shards and data, at 10,000 a second, on ten cores that other work
+also used. Several runs were overloaded and refused up to a sixth of their writes. So we compare shares of the nodes' CPU profile, of about 1,900
+samples each, and a difference under half a point means little. Latency could not be judged at all.
+
+| Change | What was measured | Before | After | |
+|---|---|---|---|---|
+| A base leader keeps the records that it last read or wrote (`recent`) | reading records, and keeping the cache | 8.4%, 8.7% | 3.4%, 3.3% | Kept. |
+| A unique index keeps the values last asked for | lookups | 4.1%, 3.9% | 3.1%, 2.8% | Kept. |
+| | judging claims | 2.6%, 2.3% | 3.4%, 2.9% | No gain: a new value misses on all three replicas. |
+| Outboxes have their own pool, since gRPC's clears 4 KB for each frame | queueing frames and replies | 3.1%, 3.3% | 0.9%, 1.2% | Kept. |
+| Pending writes are sorted when read or committed, not as they are made | sorting them | 2.2%, 2.1% | 0.3% | Kept. |
+| `Locate` guesses the range before it searches | `Locate`, in the run below | 1.1% | no samples | Kept. |
+| Scratch messages at apply, and no closure for each lane and frame | applying commands | 10.2% | 9.2% | Kept, though within the noise. |
+| One allocation for all of a frame's envelopes | decoding frames | 2.7% to 3.1% | 3.0% | Dropped. The bodies cost more than the envelopes. |
+
+**All together,** two builds ran side by side at 5,000 a second, once. The nodes took 207 µs an operation without these changes and 190 with
+them, and made 336 and 315 allocations. The bytes allocated stayed at 23 KB. Their peak memory rose from 2,436 to 2,654 MiB, for the caches:
+each took a 2,048th of `--memory`, and at most 2 MiB. (They are larger now: see `churn.md`.)
+
+**Why the caches cannot be stale.** Every commit of a term passes through that term's leader as it is applied, and the records go with the
+term. A unique index forgets a value in the one function that writes entries. Each has a planted bug that leaves this out, and
+the simulation caught both at its tenth seed.
+
+**Wrong guesses.** We meant to judge by allocations for each operation, as a number that a busy machine would not disturb. It ran from 234 to
+283 between builds that hardly differed: a starved node makes larger batches, and so fewer Raft entries and messages. And the cheapest gain was not on our
+list of ideas, but in a library's pool.
+
+**Not tried.**
+- Point lookups for unique values. Entries would need a second layout, and a `Get` cost about 15 µs where the scan cost 22.
+- Letting followers take the leader's word that a claimed value has no entry. It would save about 1%, and change the rule that P2 rests on. (Built later, in 826cd53.)
+- Raft's own allocations, about a third of the time spent allocating. They are inside the library, which also clones each proposal by reflection.
+- Spreading ticks and commits over more turns. By the profile a lane's tick takes about 0.4 ms on average, and we could not time the longest ones.
+
+## Later: where 7% of CPU went, and why a bare echo is slow beside us
 
 **The problem.** At 50,000 operations a second, 79ae78b used 7% more CPU than b829bca and its writes had a 20% higher p99 ([the figures](../bench/results/round-trips.md)).
 At 12,000, a bare echo had a p99 of 2.3 ms beside our cluster and 0.9 ms beside PostgreSQL.
 
-## What was added
+### What was added
 
 We compared b829bca with ac42a6d, which also has leases and one-hop logins, so this is not a profile of 79ae78b itself. The machine was busy with other work, and
 three of these four runs were overloaded. Each figure is a share of nine nodes' samples, in a run at 50,000 and one at 25,000 a second.
@@ -33,7 +71,7 @@ That is about 0.4% of a node's CPU, too little to see in a whole run. It gave th
 They were already the slow ones, with a median of 1.44 ms against 0.28, and it added 0.40 ms to them. So it lengthens the tail of writes, but by less than the 2 ms that we were looking for, and only
 until segments are used again. It is how a segment that was cut short gets noticed, so it stays.
 
-## Old against new, on a quiet machine
+### Old against new, on a quiet machine
 
 b829bca ([patched](../bench/compare/b829bca.patch)) and 7b981fd ran in turn, three times, on 32 cores. No operation failed and no answer was wrong.
 `perf stat` counted for 4 s of each run at 50,000, which slows both versions a little. Waits are p99s in milliseconds.
@@ -55,7 +93,7 @@ ledgerline bench sweep --rates 12000,50000,12001,12002 --duration 6s --warmup 2s
 
 CPU is level. **Writes are still slower:** a create's p99 by 11 to 16%, and sign-ups broke their limit in the two runs in which b829bca kept it. We have not found all of the cause.
 
-## The echo
+### The echo
 
 The benchmark keeps each node to three CPUs of its own and leaves five for the clients, but it lets the generator and the echo run anywhere. So they also run on the nodes' CPUs.
 Before the last rate of each run above, we moved both to the spare five, with `taskset -apc 27-31 PID`.

@@ -81,7 +81,7 @@ func TestWhileTheCatalogIsDown(t *testing.T) {
 	f.catalogDown = true
 	c := f.dial(patient)
 	var calls sync.WaitGroup
-	for index, want := range map[string]error{"u": nil, "x": ErrIndexNotReady, "y": ErrUnavailable} {
+	for index, want := range map[string]error{"u": nil, "x": ErrUnavailable, "y": ErrUnavailable} {
 		calls.Go(func() {
 			if _, err := c.Query(t.Context(), query(index)); !errors.Is(err, want) {
 				t.Errorf("index %s: got %v, want %v", index, err, want)

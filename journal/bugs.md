@@ -90,6 +90,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | Now and then a node took all of its `--memory`, up to 16 GiB, as it started. It reserves address space by one large allocation, and Go clears all of that if its first page has been used before. | It hit 4 starts of 120, and showed only as a benchmark's peak memory. | The allocation is not cleared: 0 starts of 120. | `TestAReservationTakesNoMemoryThoughItBeginsInUsedPages` |
 | Pacing a flood of forged tokens more than doubled its node's CPU, since the session was paused for each refusal or two. | The tests counted refusals, and not pauses. | [Few, long pauses](hostile-clients.md#forged-tokens-and-the-first-moment-of-large-pages) at the same rate. | `TestAFloodOfRefusalsKeepsItsRateWithFewPauses` |
 | Large pages that began together each had every source load a large record for its size, and other lookups waited up to 35 ms. | The tests counted the bytes that sources sent, and not those that they loaded. | A source remembers the size. | Only `BenchmarkShop` shows the saving. `TestASourceKnowsALargeRecordsSizeOnlyUntilItIsWritten` holds that the size is never stale. |
+| A client whose copy of the catalog still said "building", and that could not reach the catalog, answered `index_not_ready` after the index had answered others. | A test demanded it. | Unless the index's shard or the catalog confirms it, the answer is `unavailable`. | `TestWhileTheCatalogIsDown` |
 
 ## Found by the simulation
 

@@ -52,7 +52,7 @@ so they cannot disagree after an upgrade, and the leader may decide by things th
 Every alteration is logged under its request id, also one that is refused or changes nothing. Otherwise a late copy of a
 "create" that had found its table already there could bring the table back after a drop.
 
-A member never stops leaving, which keeps moves safe without the catalog and the shard agreeing on anything. The price:
+At first a member never stopped leaving (it can now be recalled: see [bugs](bugs.md)), which keeps moves safe without the catalog and the shard agreeing on anything. The price:
 if a move's destination dies and no other node can take the shard, the source stays marked as leaving, and keeps
 serving, until a node is added. The simulation reached that state, and it looked harmless. It was not: such a shard
 never reports itself settled, so a later repair of it counted as a copy under way for ever, and eight of those stopped

@@ -146,7 +146,7 @@ func (d *Dispatcher) runRefreshes() {
 // resolve calls find with the copy. A refusal might only show that the copy is
 // behind, so it counts when find repeats it after a refresh, or when a shard
 // confirms it (unfinished.go). If the catalog is down the copy still decides,
-// except that it cannot prove something absent.
+// except that it cannot prove something absent, or an index not ready.
 func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(*topology.View) error) *api.Error {
 	err := find(d.View())
 	if err == nil {
@@ -166,7 +166,7 @@ func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(
 	}
 	cause := asError(stale)
 	code := refusal.Code
-	if code == api.Error_NOT_FOUND {
+	if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY {
 		code = cause.Code
 	}
 	return api.Errorf(code, "%s, as far as is known without the catalog: %s", refusal.Message, cause.Message)

@@ -61,6 +61,7 @@ machines, and each file says how far to trust its own.
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.
 - [checker](checker.md): checking a history from outside.
 - [simulation](simulation.md): the real code, from a seed.
+- [planted-bugs](planted-bugs.md): a hunt for all of them, and schedules aimed at the rare ones.
 - [random-tables](random-tables.md): schemas and values drawn from the seed, beside the shop.
 - [benchmark-generator](benchmark-generator.md): a generator that checks every answer.
 - [sick-node-benchmark](sick-node-benchmark.md): delay, loss and slow disks that cost the calm seconds nearly nothing.

@@ -87,6 +87,7 @@ func (w *world) loseLeaderAtRemoval() {
 		}
 		w.faultsUntil = max(w.faultsUntil, w.now+d+time.Second)
 		w.inject(d, func() {
+			w.othersMayBeOld = w.othersMayBeOld || w.suspectRebooted && w.suspect != leader
 			w.suspect = leader
 			w.loseSuspect()
 		})

@@ -223,6 +223,7 @@ func (m *machine) crash(power bool) {
 	m.process, m.dark, m.disk = nil, power, m.image()
 	if power {
 		m.marker.Forget()
+		m.suspectRebooted = m.suspectRebooted || m == m.suspect
 		replacement := m.lostNode != 0 && m.disk.node != m.lostNode
 		m.othersMayBeOld = m.othersMayBeOld || m != m.suspect || replacement
 	}

@@ -114,6 +114,8 @@ type world struct {
 	givingUp bool
 	// othersMayBeOld says that a store other than the suspect's first has lost its marker in this act.
 	othersMayBeOld bool
+	// suspectRebooted says the same of the suspect, which counts as another store if a trap then takes a different one.
+	suspectRebooted bool
 	// onRemoval, unless nil, is called when a shard's leader applies the removal of a member.
 	onRemoval func(shard api.ShardID, leader *machine, removed api.ReplicaID)
 	// A fault of many steps holds off the healing until then.

@@ -1,0 +1,39 @@
+# A hunt for all the planted bugs
+
+**The problem.** Each planted bug had been caught once, on the code of its day. Since then seeds had shifted many times, and
+`lookup-outlives-uniqueness` had escaped three hunts. So we hunted all 103 on one commit, a hundred seeds at a time for each in turn.
+
+On `ac42a6d`, 92 were caught within 400 seeds. We stopped there, and looked at why the other 11 were slow.
+
+**One check had stopped checking.** `unattested-read` was once caught by the 55th schedule, and now not in 1,500. The simulation holds each read between shards
+to what its shard has committed, by wrapping `Call`. Those reads had moved to `CallFor` (`7e9cfe2`), which it did not wrap, and no test noticed.
+It now wraps both, and a run fails if it has checked no such read. The reads themselves were right.
+
+We first guessed that the faults were too mild, and then that the check's bound was too low, and changed both to no effect. A trace showed deposed leaders
+answering 45 such reads in eight schedules, which left only the check. Both changes stay.
+
+**The rest need a coincidence.**
+
+| Option | Why not, or what it gave |
+|---|---|
+| More seeds | A schedule takes about 0.4 s of a core, so 20,000 take two hours for each bug. And CI's 500 would seldom meet those rules. |
+| A hint in the bug's file that forces its fault | It would show that the checks can fail, but not that ordinary runs would find the bug. Not built. |
+| **Three seeds in 25 are aimed** | They go by the seed's remainder, so `-first` and `-stride` can play one kind alone. |
+
+| Seeds, modulo 25 | What they do | For |
+|---|---|---|
+| 9 | Five machines do nothing but drop and create. Emails are given to second records while a replica is stranded, and looked up there. | `lookup-outlives-*`, `index-drop-times-out` |
+| 13 | Three acts of damage, two of them to two logs while the third machine is away. That one used to be drawn afresh, and was often one of the two. | `nothing-lent` |
+| 19 | Six traps in turn (`aimed.go`) | `mended-gap-doubts-marker`, `half-snapshot-passes`, `removal-not-sealed`, `first-run-trusts-itself`, `target-outlives-its-replica`, `unattested-read` |
+
+For `second-cluster-stays`, an emptied founder is now often cut off as well.
+
+**The result.** On `4d0de51` all 103 were caught, in five minutes on 11 cores, and 86 of them by the first hundred seeds. The slowest were `mended-gap-doubts-marker` (seed 2,119),
+`index-drop-times-out` (984) and `lost-end-not-noticed` (788). Without a bug, every seed that caught one passes.
+
+**What the aimed schedules found.** Seeds 1 to 1,500 pass there. Of 1,500 further aimed ones, four did not settle, and none gave a wrong answer.
+Two were a new trap's own fault: it changed the suspect, and the operator forgot that the former one had rebooted. Two are open:
+
+- 19969: a shard is created 60 ms before one of its machines is lost for good and the others' processes are killed. It waits for the lost one,
+  though no other machine has rebooted. Probably a new replica was in its node's saved view, but not yet in its log.
+- 1988: two logs of the catalog each lose one entry that the other holds, while the third lacks both. One is lent, and the shard still waits.

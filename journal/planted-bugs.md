@@ -36,4 +36,5 @@ Two were a new trap's own fault: it changed the suspect, and the operator forgot
 
 - 19969: a shard is created 60 ms before one of its machines is lost for good and the others' processes are killed. It waits for the lost one,
   though no other machine has rebooted. Probably a new replica was in its node's saved view, but not yet in its log.
-- 1988: two logs of the catalog each lose one entry that the other holds, while the third lacks both. One is lent, and the shard still waits.
+- 1988: two logs of the catalog each lose one entry that the other holds, while the third lacks both. Within 50 ms of its start one of them
+  drops its oldest segment, it seems, and with it the entries that it was to lend and those that it had stranded. Nothing holds a segment back while a log waits to be mended.

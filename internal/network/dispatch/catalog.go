@@ -76,6 +76,7 @@ func (d *Dispatcher) Adopt(view *topology.View) {
 		}
 	}
 	d.indexes.retain(func(build api.BuildID) bool { return builds[build] })
+	d.unfinished.retain(func(build api.BuildID) bool { return builds[build] })
 	d.links.retain(func(node api.NodeID) bool { return view.Node(node) != nil })
 	d.wakeAll()
 }

@@ -63,7 +63,9 @@ type Dispatcher struct {
 
 	links   registry[api.NodeID, *link]
 	indexes registry[api.BuildID, *schema.Index]
-	relays  relays
+	// unfinished has when each build's queries last read the catalog.
+	unfinished registry[api.BuildID, *atomic.Int64]
+	relays     relays
 }
 
 // New returns a dispatcher with an empty copy of the catalog. It contacts nobody.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -12,10 +13,15 @@ import (
 // A copy that says "being built" may be behind, and the caller may have heard "ready" from elsewhere. But a build can
 // take hours, and the catalog must not be read for each of its queries. So the query goes to its shard, as it will once
 // the index is ready. While that shard's own part is incomplete, the index cannot be ready, and the shard says so.
-// Only after that, or if the shard is silent, is the catalog asked.
+// Only after that, or if the shard is silent, is the catalog asked. It is also asked once in a while regardless,
+// since only it can say that the build has failed, and why.
 
-// confirmTimeout is how long a shard is waited for before the catalog is asked instead.
-const confirmTimeout = 500 * time.Millisecond
+const (
+	// confirmTimeout is how long a shard is waited for before the catalog is asked instead.
+	confirmTimeout = 500 * time.Millisecond
+	// recheckInterval is how often one build's queries read the catalog regardless.
+	recheckInterval = time.Second
+)
 
 // unfinished is the copy's refusal of a query, with the shard that can confirm it.
 type unfinished struct {
@@ -31,6 +37,11 @@ func (d *Dispatcher) withWitness(view *topology.View, req *api.QueryRequest, ref
 	table := view.TableNamed(req.Table)
 	index := topology.IndexNamed(table, req.Index)
 	if index.GetState() != api.Index_BUILDING || table.Dropping || len(index.Ranges) == 0 {
+		return refusal
+	}
+	readAt, now := d.unfinished.get(index.Build, func() *atomic.Int64 { return new(atomic.Int64) }), int64(time.Since(d.epoch))
+	if last := readAt.Load(); last == 0 || now-last >= int64(recheckInterval) {
+		readAt.Store(now)
 		return refusal
 	}
 	value, _ := d.compiled(table, index).Value(req.Match) // For a bad match any shard will do.

@@ -91,6 +91,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | Pacing a flood of forged tokens more than doubled its node's CPU, since the session was paused for each refusal or two. | The tests counted refusals, and not pauses. | [Few, long pauses](hostile-clients.md#forged-tokens-and-the-first-moment-of-large-pages) at the same rate. | `TestAFloodOfRefusalsKeepsItsRateWithFewPauses` |
 | Large pages that began together each had every source load a large record for its size, and other lookups waited up to 35 ms. | The tests counted the bytes that sources sent, and not those that they loaded. | A source remembers the size. | Only `BenchmarkShop` shows the saving. `TestASourceKnowsALargeRecordsSizeOnlyUntilItIsWritten` holds that the size is never stale. |
 | A client whose copy of the catalog still said "building", and that could not reach the catalog, answered `index_not_ready` after the index had answered others. | A test demanded it. | Unless the index's shard or the catalog confirms it, the answer is `unavailable`. | `TestWhileTheCatalogIsDown` |
+| An idle log stored its commit index only with its next entry or summary. A gap before that, with a new term after it, cast doubt on its last entry. Two such logs could not mend each other, and waited for an operator. | It needs the damage and the new term within a second of that entry. `TestTwoDamagedNodesMendEachOther` failed once in a way that this explains; we could not make that happen again. | A replica stores it at its next tick, which narrows that second to about 70 ms. | `TestAGapCastsNoDoubtOnAnIdleLogsCommittedEntry` |
 
 ## Found by the simulation
 

@@ -181,6 +181,7 @@ func (r *replica) tick() {
 	r.tickMend(now)
 	r.tickRejoin(now)
 	r.releaseCaughtUp()
+	r.log.StoreCommit()
 	if r.term != nil {
 		r.term.tick(now)
 	} else {

@@ -285,3 +285,24 @@ func TestALostEndIsReportedAtEveryStart(t *testing.T) {
 		}
 	}
 }
+
+// An entry before a gap stands if it is known to be committed, even if the next one is of a later term.
+func TestAGapCastsNoDoubtOnAnIdleLogsCommittedEntry(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	s := mustOpen(t, cfg)
+	idle := fill(t, s, 1)
+	busy := idle.writer.Create(idle.id + 1)
+	idle.SetHardState(idle.term, idle.vote, 1)
+	idle.StoreCommit()
+	for range 2 {
+		appendEntry(busy, []byte("a write"))
+		busy.writer.Submit(nil)
+		mustSync(t, s)
+	}
+	idle.Append([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(idle.slot(1).term + 1)}})
+	summarize(t, idle)
+	flipByte(t, s, busy.slot(2).at)
+	if kept := reopenLog(t, cfg).LastIndex(); kept != 2 {
+		t.Errorf("the idle log keeps %d entries of 2", kept)
+	}
+}

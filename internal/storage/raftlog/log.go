@@ -72,6 +72,14 @@ func (l *Log) SetHardState(term, vote, commit uint64) {
 	l.term, l.vote, l.commit, l.hardStateChanged = term, vote, commit, true
 }
 
+// StoreCommit has the next Submit store a commit index that is waiting. An idle log's owner should not leave that
+// for long: a gap casts doubt on the entries before it that are not known to be committed.
+func (l *Log) StoreCommit() {
+	if l.hardStateChanged {
+		l.touch()
+	}
+}
+
 // FirstIndex returns the index of the first entry that is, or will be, in the log.
 func (l *Log) FirstIndex() uint64 { return l.base + 1 }
 

@@ -109,14 +109,12 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	}
 }
 
-// refuse answers a query to a shard that does not serve.
+// refuse answers a query to a shard that does not serve. If a wait here runs out the query is unavailable, since the index may be ready.
 func (s *Server) refuse(req *shard.Request, q *api.QueryRequest, err *api.Error) {
-	req.Late = func() *api.Error { return err }
 	switch catalog := s.env.View(); {
 	case req.GetQuery() != nil && !req.Answered() && s.state.HoldsUpBuild(catalog):
 		// A refusal that is final spares the client a read of the catalog.
 		s.env.Barrier(req, func() {
-			req.Late = nil
 			if !s.state.HoldsUpBuild(s.env.View()) {
 				s.Serve(req, q)
 				return

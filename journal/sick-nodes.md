@@ -18,8 +18,8 @@ It is slow if, in four windows of the last eight, one sign was four times what i
 It stays sick for 3 s after that, twice as long with each relapse, and its shards then come back in steps. Its refusals tell clients to avoid it, so that each client learns once and not once for each shard.
 
 **What failed.**
-- *Round trips and syncs alone* (f09f336) found a delay and a slow disk, but neither 5% loss nor a fifth of the CPU. TCP repairs most losses on a busy link within a round trip. And a process
-  that runs for 4 ms in 20 adds only 7 ms to a trip, on a network whose usual one was 3. So those two got signs of their own (ac42a6d).
+- *Round trips and syncs alone* (f09f336) found a delay and a slow disk, but neither 5% loss nor a fifth of the CPU. We did not record the signs, but suppose that TCP repairs most losses on a busy link
+  quickly, and that the 6 ms or so which a throttled process adds to a trip is within the threshold on a noisy network. So those two got signs of their own (ac42a6d).
 - *A peer's last sample as the measure of the usual.* The simulation's disks are erratic, and all alike, and 14 of 61 schedules never settled. The usual is now a mean over 10 s, or the latest if that is more.
 - *Clocks that drift.* A round trip is timed across two heartbeats, less the time between them at the peer. Where one clock gains a quarter, that is 20 ms of nothing. It took three tries to get right:
   such a link is now timed from neither end, and a node that can time none says so instead of repeating an old figure.

@@ -194,6 +194,13 @@ A third review read the pledges, before any long run. These were found by argume
 | A node remembered for its whole run that its disk had been old. The rule that then leaves a replaced voter to an operator also kept its pledges from lapsing, long after the repair. | Three shards waited for an emptied disk (seed 9112, `401eaaa`). The simulation then lost one disk in a schedule, so it could not have found this. | A pledge lapses whenever its witness's store is lost. | `TestAPledgeEndsWithItsWitnessesDisk` |
 | A node's old disk knew only stores that had all been replaced since. It had no replicas left, so nobody called it. | It never rejoined (seed 9523, `ed306ad`). | It asks the strangers that it meets for the catalog. | `TestADiskOlderThanAllOthersRejoins`; `TestSchedules` |
 
+## Found by the second outside attack
+
+| What was wrong | Why it was missed | The fix | What holds it |
+|---|---|---|---|
+| A login returned an old password as its index began to be rebuilt. A base shard did not wait out a unique build's source leases before it stopped marking. That was argued safe for a drop, which waits for fences first, but a rebuild does not. | The simulation held each removed entry to every lease, and a shard that no longer keeps a build removes none. | No build is exempt, which costs the drop of a unique index up to 2.5 s. | The removal of a build now counts as that of all its entries. Planted `unique-lease-not-waited-out`, seed 13. |
+| Coalesced queries of a `check_on_read` index used the leader lease. | The rule was a flag on each request, and coalescing makes a new one. The simulation allowed the lease in any index. | The rule is in the term that all parts get their barriers from. | Planted `coalesced-under-lease`, seed 21. |
+
 ## Found on 300 machines
 
 | What was wrong | How it showed | The fix | What holds it |

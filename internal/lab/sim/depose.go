@@ -184,6 +184,8 @@ func (t watchedTerm) Barrier(req *shard.Request, done func()) {
 			p.fail("a deposed leader passed a barrier: %s at shard %d in term %d, after term %d began", p.machine, t.id, t.Number(), latest)
 		case atOnce && t.kind != api.Shard_INDEX:
 			p.fail("a barrier leaned on clocks outside an index, at shard %d: %T", t.id, req.Op)
+		case atOnce && p.definitionOf(t.id).GetCheckOnRead():
+			p.fail("a barrier leaned on clocks in an index with check_on_read, at shard %d: %T", t.id, req.Op)
 		case atOnce:
 			p.stats.Leased++
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -65,13 +66,38 @@ func (w *watched) noteCommit(c *wire.Commit) {
 		if e.Op == wire.Mutation_DELETE || t.carrying[string(e.Key)] && !repair {
 			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
 		}
-		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && len(e.Fields) > 0 && w.process.isUnique(e.Shard)
+		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && len(e.Fields) > 0 && w.process.definitionOf(e.Shard).GetUnique()
 	}
 }
 
-func (w *world) isUnique(id api.ShardID) bool {
+// noteDefinition is called as the first replica of a base shard applies a command. If that removes a build, the
+// shard places no further marks there, which is as good as removing every entry unmarked.
+func (w *watched) noteDefinition(command []byte) {
+	var c wire.BaseCommand
+	wire.MustReread(&c, command)
+	if c.Define == nil || c.Define.Dropping || c.Define.Version <= w.truth.table.GetVersion() {
+		return
+	}
+	for _, x := range w.truth.table.GetIndexes() {
+		if !fed(x) || fed(topology.Build(c.Define, x.Build)) {
+			continue
+		}
+		for _, r := range x.Ranges {
+			if t := w.process.truths[r.Shard]; t != nil {
+				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now})
+			}
+		}
+	}
+	w.truth.table = c.Define.CloneVT()
+}
+
+func fed(x *api.Index) bool {
+	return x.GetState() == api.Index_READY || x.GetState() == api.Index_RETIRING
+}
+
+func (w *world) definitionOf(id api.ShardID) *api.IndexDefinition {
 	s := w.view.Shard(id)
-	return topology.Build(w.view.Table(s.GetTable()), s.GetBuild()).GetDefinition().GetUnique()
+	return topology.Build(w.view.Table(s.GetTable()), s.GetBuild()).GetDefinition()
 }
 
 // check excuses the leases of a deposed leader, which can confirm no page.

@@ -33,6 +33,7 @@ type truth struct {
 	altered bool
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
+	table   *api.Table // as a base shard last logged it
 	leases
 }
 
@@ -133,6 +134,9 @@ func (w *watched) Apply(command []byte) any {
 	}
 	w.commands++
 	result := w.Machine.Apply(plain)
+	if first && result == nil && w.kind == api.Shard_BASE {
+		w.noteDefinition(plain)
+	}
 	if commit, ok := result.(*wire.Commit); ok && first {
 		w.noteCommit(commit)
 		for _, m := range commit.Mutations {

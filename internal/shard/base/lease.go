@@ -92,12 +92,11 @@ func (l *leader) grant(b *build, f *feed, term api.Term, now time.Duration) bool
 	return f.unmarked == 0
 }
 
-// leasesOutlive reports whether a definition removes a build whose shards may
-// still trust unmarked rows. It must then wait. A unique build need not: its removal
-// lets duplicates in, so the catalog orders it only once all its shards have logged their fences.
+// leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must
+// then wait. A build that is replaced by a rebuild is removed before its shards have logged their fences.
 func (l *leader) leasesOutlive(table *api.Table) bool {
 	for _, b := range l.builds {
-		if table.Dropping || !b.usesMarks() || b.Definition.Unique || kept(topology.Build(table, b.Build)) {
+		if table.Dropping || !b.usesMarks() || kept(topology.Build(table, b.Build)) {
 			continue
 		}
 		for _, r := range b.Ranges {

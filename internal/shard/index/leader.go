@@ -57,6 +57,9 @@ func newLeader(s *state.State, term shard.Term, options Options) *leader {
 func (l *leader) started() bool { return l.ingest != nil }
 
 func (l *leader) start() {
+	if l.state.Index.Definition.CheckOnRead {
+		l.term = withoutLeaderLease{l.term}
+	}
 	o := l.options
 	l.ingest = ingest.New(l.state, l.term, l.log, l, ingest.Options{MaxChangesPerSecond: o.MaxChangesPerSecond, CacheBytes: o.CacheBytes})
 	l.claims = unique.NewClaims(l.state, l.term, l.log, l.ingest)
@@ -67,6 +70,15 @@ func (l *leader) start() {
 		l.Serve(req)
 	}
 	l.early = nil
+}
+
+// withoutLeaderLease is the term of an index that leans on no clock. Every part gets its barriers
+// from it, so the rule also holds for the requests that a part makes up, such as coalesced queries.
+type withoutLeaderLease struct{ shard.Term }
+
+func (t withoutLeaderLease) Barrier(req *shard.Request, done func()) {
+	req.NoLeaderLease = true
+	t.Term.Barrier(req, done)
 }
 
 // Received implements ingest.Listener.
@@ -83,7 +95,6 @@ func (l *leader) Serve(req *shard.Request) {
 		l.early = append(l.early, req)
 		return
 	}
-	req.NoLeaderLease = l.state.Index.Definition.CheckOnRead
 	switch op := req.Op.(type) {
 	case *wire.Request_Query:
 		l.queries.Serve(req, op.Query)

@@ -213,6 +213,13 @@ func TestAnIndexThatFallsOffTheChangeLogSaysSoAndIsRebuilt(t *testing.T) {
 	orders.list().gets(api.Error_SHARD_GONE)
 }
 
+// awaitDefinition returns once the base shards have logged the newest catalog, which may first have to wait out their leases.
+func (s *scenario) awaitDefinition() {
+	for _, r := range s.table.Ranges {
+		s.RunUntil(func() bool { return s.Shard(r.Shard).Report().Base.TableVersion == s.View().Version })
+	}
+}
+
 // unscannedEmail begins a scenario in which Ann's email has yet to reach the rebuild of its index.
 func unscannedEmail(t *testing.T) (s *scenario, next build, release func()) {
 	s = begin(t)
@@ -220,6 +227,7 @@ func unscannedEmail(t *testing.T) (s *scenario, next build, release func()) {
 	s.signUp("ann", "a@x").succeeds()
 	unscanned := s.Hold(sent(chunk))
 	next = emails.rebuild()
+	s.awaitDefinition()
 	s.Run(time.Second)
 	return s, next, unscanned.Release
 }
@@ -259,6 +267,7 @@ func TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog(t *test
 	saved := s.View()
 	s.Hold(sent(chunk))
 	next := emails.rebuild()
+	s.awaitDefinition()
 	s.Run(time.Second)
 	next.shard().View = saved
 	next.shard().FailOver()

@@ -132,10 +132,21 @@ func TestAReplicaThatNeverHearsOfTheDropAnswersFromNoEntry(t *testing.T) {
 	}
 }
 
-// Its source's lease has not run out, and the drop does not wait for that.
+// Its source's lease has not run out.
 func TestALeaderThatHasLoggedItsFenceAnswersFromNoEntry(t *testing.T) {
 	s, emails := annSignedUp(t)
 	emails.becomes(api.Index_RETIRING)
 	s.Run(2 * tick)
 	emails.lookUp("a@x").gets(api.Error_SHARD_GONE)
+}
+
+// A rebuild, unlike a drop, does not wait for the old build's fences.
+func TestAReplacedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
+	s, emails := annSignedUp(t)
+	emails.shard().View = s.View() // It never hears of the rebuild.
+	emails.rebuild()
+	s.Run(2 * tick)
+	s.Hold(changes)
+	s.put("ann", `"email":"a@x","password":"new"`).succeeds()
+	s.expect(emails.logsIn() == 1, "an outdated entry was trusted")
 }

@@ -586,9 +586,8 @@ type Node struct {
 	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress string `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	// If so many nodes, this one among them, were blank together, its command line
-	// would let them bootstrap a cluster. It is 0 for a node that can only join.
-	Founders uint32 `protobuf:"varint,15,opt,name=founders,proto3" json:"founders,omitempty"`
+	// Its command line names it among the founders, so it may know of no other node to join through.
+	Founder bool `protobuf:"varint,15,opt,name=founder,proto3" json:"founder,omitempty"`
 	// The data formats that its program knew when it was last heard.
 	OldestFormat uint32 `protobuf:"varint,20,opt,name=oldest_format,json=oldestFormat,proto3" json:"oldest_format,omitempty"`
 	NewestFormat uint32 `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
@@ -673,11 +672,11 @@ func (x *Node) GetZone() string {
 	return ""
 }
 
-func (x *Node) GetFounders() uint32 {
+func (x *Node) GetFounder() bool {
 	if x != nil {
-		return x.Founders
+		return x.Founder
 	}
-	return 0
+	return false
 }
 
 func (x *Node) GetOldestFormat() uint32 {
@@ -1385,9 +1384,6 @@ type Shard struct {
 	Founders []*Member `protobuf:"bytes,6,rep,name=founders,proto3" json:"founders,omitempty"`
 	// The node that should lead when all is well.
 	PreferredLeader NodeID `protobuf:"varint,7,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
-	// Only for the catalog: the founders have bootstrapped this cluster unasked, and no table has
-	// been created yet. They may have lost their disks, and belong to another cluster.
-	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// Only for the catalog: one number for each time that it has gone on without replicas that were given up.
 	// The upper half counts those replicas, and the lower is random.
 	Eras    []uint64 `protobuf:"fixed64,16,rep,packed,name=eras,proto3" json:"eras,omitempty"`
@@ -1477,13 +1473,6 @@ func (x *Shard) GetPreferredLeader() NodeID {
 		return x.PreferredLeader
 	}
 	return 0
-}
-
-func (x *Shard) GetProvisional() bool {
-	if x != nil {
-		return x.Provisional
-	}
-	return false
 }
 
 func (x *Shard) GetEras() []uint64 {
@@ -1639,7 +1628,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
 	"\x05ADMIN\x10\x03\x12\v\n" +
-	"\aMETRICS\x10\x04\"\xab\x03\n" +
+	"\aMETRICS\x10\x04\"\xa9\x03\n" +
 	"\x04Node\x12\x1a\n" +
 	"\x02id\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x02id\x12\x12\n" +
@@ -1647,8 +1636,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
-	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bfounders\x18\x0f \x01(\rR\bfounders\x12#\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
+	"\afounder\x18\x0f \x01(\bR\afounder\x12#\n" +
 	"\roldest_format\x18\x14 \x01(\rR\foldestFormat\x12#\n" +
 	"\rnewest_format\x18\x15 \x01(\rR\fnewestFormat\x12 \n" +
 	"\vincarnation\x18\x16 \x01(\x06R\vincarnation\x12/\n" +
@@ -1733,7 +1722,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
 	"\vUnindexable\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf3\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd1\x03\n" +
 	"\x05Shard\x12\x1b\n" +
 	"\x02id\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12!\n" +
@@ -1742,8 +1731,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x15.ledgerline.v1.MemberR\amembers\x121\n" +
 	"\bfounders\x18\x06 \x03(\v2\x15.ledgerline.v1.MemberR\bfounders\x125\n" +
 	"\x10preferred_leader\x18\a \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x0fpreferredLeader\x12 \n" +
-	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12\x12\n" +
+	"\xca\xf3\x18\x06NodeIDR\x0fpreferredLeader\x12\x12\n" +
 	"\x04eras\x18\x10 \x03(\x06R\x04eras\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12'\n" +
 	"\ajoining\x18\t \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\ajoining\x12\x1a\n" +

@@ -154,7 +154,7 @@ func (m *Node) CloneVT() *Node {
 	r.Address = m.Address
 	r.HttpAddress = m.HttpAddress
 	r.Zone = m.Zone
-	r.Founders = m.Founders
+	r.Founder = m.Founder
 	r.OldestFormat = m.OldestFormat
 	r.NewestFormat = m.NewestFormat
 	r.Incarnation = m.Incarnation
@@ -432,7 +432,6 @@ func (m *Shard) CloneVT() *Shard {
 	r.Table = m.Table
 	r.Build = m.Build
 	r.PreferredLeader = m.PreferredLeader
-	r.Provisional = m.Provisional
 	r.Version = m.Version
 	r.Replicas = m.Replicas
 	if rhs := m.Members; rhs != nil {
@@ -730,7 +729,7 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.Version != that.Version {
 		return false
 	}
-	if this.Founders != that.Founders {
+	if this.Founder != that.Founder {
 		return false
 	}
 	if this.OldestFormat != that.OldestFormat {
@@ -1193,9 +1192,6 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if this.Replicas != that.Replicas {
 		return false
 	}
-	if this.Provisional != that.Provisional {
-		return false
-	}
 	if len(this.Eras) != len(that.Eras) {
 		return false
 	}
@@ -1608,8 +1604,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Founders != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Founders))
+	if m.Founder {
+		i--
+		if m.Founder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x78
 	}
@@ -2322,16 +2323,6 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.Provisional {
-		i--
-		if m.Provisional {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
-	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
 		i--
@@ -2654,8 +2645,8 @@ func (m *Node) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
-	if m.Founders != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Founders))
+	if m.Founder {
+		n += 2
 	}
 	if m.OldestFormat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestFormat))
@@ -2967,9 +2958,6 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
-	}
-	if m.Provisional {
-		n += 2
 	}
 	if len(m.Eras) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Eras)*8)) + len(m.Eras)*8
@@ -4138,9 +4126,9 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Founders", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Founder", wireType)
 			}
-			m.Founders = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4150,11 +4138,12 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Founders |= uint32(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Founder = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldestFormat", wireType)
@@ -6071,26 +6060,6 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Provisional = bool(v != 0)
 		case 16:
 			if wireType == 1 {
 				var v uint64

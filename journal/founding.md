@@ -36,6 +36,21 @@ and a first start must let a client create a table. Only `--join-only` closes th
 The decisions are in `internal/node/bootstrap`, without I/O. 15% of the simulation's schedules grow from one node, as does chaos with an even seed. When they were planted,
 a founder that does not listen was caught by seed 41, and a second cluster that never yields by seed 153.
 
+**Where we were wrong again, and deleted most of the above.** Halting assumed that the older of two clusters is the real one. After a trial cluster is torn down and a real one begun on the same machines,
+it is the other way round: one machine that booted with a disk from the trial halted two healthy founders, for good. Someone attacking from outside found that too. `7519856` is the last commit with that design.
+
+| Option | Verdict |
+|---|---|
+| Halt only for a cluster that shows a majority | One more rule on top of five, and a trial cluster of one node has a majority. |
+| Never halt a cluster that was begun by `init` | Mends this case, but keeps notes, provisional clusters, yielding and halting for the sake of one saved command. The reinstalled founder that nobody can reach stays open. |
+| Always require `init` | Taken, though we had turned it down twice. No rule can tell a first start from a lost disk, and an operator can. `dev` and `demo` run it themselves, so a first try still takes one command. |
+
+The notes, `--state-dir`, `--join-only`, provisional clusters, yielding, halting and the birth time in a cluster's id are gone. Two clusters that meet now only refuse each other's connections.
+
+We kept the listening, and turned it on `init` itself. Before, `init` overrode a calling member, so a provisioning script that ran it again on a sole founder's new disk began a second cluster beside a healthy one.
+Now a call wins, and the permission lapses as soon as any cluster is seen, since that cluster may go out of sight again before the join succeeds. It costs a first start two seconds, except in `dev`, which knows all its nodes.
+The simulation runs `init` again on half of the sole founder's empty disks. The planted bugs are `founder-needs-no-init` and `founder-does-not-listen`.
+
 **Every node at a new address.** Addresses are in the catalog, whose replicas need each other's to start. A node learned only those of its `--peers`, and of whoever
 dialled it, so two catalog replicas that were not founders never met. Gossip of all addresses all the time would cost a large cluster something for ever. Instead, only while
 the catalog does not answer, a node asks one peer and one other node, at most every 1.5 to 3 s once settled, where the nodes are that it cannot reach. It believes an address only after
@@ -48,7 +63,7 @@ the node has answered there, so stale hearsay cannot displace a good one.
 | nothing | joins as a new store under its old name | Its answer, even while blank, tells the others to stop waiting for the old store. The catalog may need that to admit it. |
 | a store that has been replaced | moves it to `replaced-ID/` and joins as a new one | The cluster has already done without it. Nothing is deleted. |
 | an identity, but no log or no data | stops, and says so | It may be a volume that is not mounted. Rejoining would give up a store that is whole. |
-| another cluster's store | stops, if that is a cluster of one and most of its `--peers` have an older one | A peer's mistake must not be able to stop a good node. |
+| another cluster's store | stops, if that is a cluster of one and most of its `--peers` have another | A peer's mistake must not be able to stop a good node. |
 
 **Memory.** To keep a small heap from being collected all the time we first used a ballast, on the belief that an untouched
 allocation takes no memory. With 100 nodes, one took 208 MiB where the median was 40, about the size of its ballast: the

@@ -11,19 +11,20 @@ import (
 func initCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "init DIR",
-		Short: "Let the founders bootstrap a new cluster, once",
+		Short: "Begin a new cluster",
 		Long: `Run this once, on the machine of any one founder, with that node's --dir. The node may
-be running already. The founders bootstrap the cluster as soon as all of them are up.
+be running already. The cluster begins as soon as all the founders in --peers are up.
+Nothing else begins one, so a node that loses its disk waits for its cluster.
 
-Nodes with --join-only need it. The permission is used up by the bootstrap, so a node
-that loses its disk later waits for its cluster instead of starting another.`,
+It is safe to repeat. A directory that belongs to a cluster is left alone, and a node
+that can see a cluster joins that one instead.`,
 		Example: `  sudo -u ledgerline ledgerline init /var/lib/ledgerline`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := datadir.Init(args[0]); err != nil {
+			if err := datadir.Init(args[0], datadir.Begin); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The cluster will be bootstrapped once all its founders are up.")
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), "A cluster will begin once all its founders are up, unless they can see one already.")
 			return err
 		},
 	}

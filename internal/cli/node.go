@@ -15,7 +15,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/ledgerline/ledgerline/internal/node"
-	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
@@ -36,15 +35,13 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Runs one node until SIGTERM or Ctrl-C, and then hands its leaderships over.
 
-Give every node the same --peers: the founders. They found the cluster once all
-of them are up, and any other node joins through them. A node that returns with
-an empty directory rejoins under its name, and copies its share from the others.
-
-In production give every node --join-only, and run "ledgerline init" once. Then no
-lost disk can lead to a second cluster.
+Give every node the same --peers: the founders. A node with an empty directory joins
+the cluster through them, and copies its share from the others. If there is no cluster
+it waits, until "ledgerline init" is run for one founder.
 
 A --config file is YAML with the flags' names as keys. Flags take precedence.`,
-		Example: `  ledgerline node --dir /var/lib/ledgerline
+		Example: `  ledgerline init /var/lib/ledgerline      # only the first time
+  ledgerline node --dir /var/lib/ledgerline
   ledgerline node --config /etc/ledgerline/node.yaml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -80,10 +77,8 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	f.StringVar(&cfg.Dir, "dir", "", "the directory for its data")
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
-	f.StringVar(&cfg.StateDir, "state-dir", datadir.DefaultStateDir(), "a directory on another disk, by which a founder tells a lost disk from a first start")
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
-	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: found a cluster alone)")
-	f.BoolVar(&cfg.JoinOnly, "join-only", false, "never bootstrap a cluster, unless \"ledgerline init\" permits it")
+	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: this node alone)")
 	f.BoolVar(&cfg.AcceptLoss, "accept-data-loss", false, "for one start: let a shard that has no other replica go on without what this disk has lost")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")

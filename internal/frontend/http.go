@@ -72,8 +72,8 @@ func (s *Server) dismissStrangers(next http.Handler) http.Handler {
 	})
 }
 
-// nameCluster has every answer name this node's cluster, and refuses a request that names another. A founder that has
-// been reinstalled may have begun a second cluster at the old address. That has other API keys, so this comes before them.
+// nameCluster has every answer name this node's cluster, and refuses a request that names another. An operator may
+// have begun a second cluster at the old address. That has other API keys, so this comes before them.
 func (s *Server) nameCluster(next http.Handler) http.Handler {
 	var known atomic.Pointer[[]string] // A process's cluster never changes once it has one.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -20,8 +20,6 @@ type Config struct {
 	Dir  string
 	// RunDir holds the node's marker. The default is marker.DefaultDir.
 	RunDir string
-	// StateDir, unless empty, is where a founder notes which cluster Dir belongs to.
-	StateDir string
 	// FS, unless nil, holds the log and the data in place of the real disk, for tests.
 	FS vfs.FS
 
@@ -29,10 +27,8 @@ type Config struct {
 	// and AdvertiseHTTP, which by default are the same.
 	Listen, HTTP             string
 	Advertise, AdvertiseHTTP string
-	// Peers are the founders' gRPC addresses. With none, a blank node bootstraps a cluster alone.
+	// Peers are the founders' gRPC addresses. With none, this node is the only founder.
 	Peers []string
-	// JoinOnly forbids bootstrapping a cluster without an operator's permission.
-	JoinOnly bool
 	// AcceptLoss lets a shard's only replica go on without what its disk has lost.
 	AcceptLoss bool
 	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.

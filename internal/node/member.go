@@ -71,7 +71,6 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err := n.dataDir.UseUpInit(); err != nil {
 		return err
 	}
-	n.leaveNote(place.Delta)
 	n.countReplicas(place.Delta)
 	return n.serve(ctx, new(topology.View).Apply(place.Delta), logs, engine)
 }
@@ -152,12 +151,6 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		n.server.WatchReadiness(ctx)
 		return nil
 	})
-	g.Go(func() error {
-		if err := n.watchConflicts(ctx, h); err != nil {
-			end(err)
-		}
-		return nil
-	})
 	select {
 	case err := <-n.transport.TooOld():
 		end(err)
@@ -210,7 +203,6 @@ func (n *node) countReplicas(whole *api.Delta) {
 }
 
 func (n *node) saveView(whole *api.Delta) {
-	n.leaveNote(whole)
 	n.countReplicas(whole)
 	err := n.dataDir.SaveView(whole)
 	if errors.Is(err, syscall.ENOSPC) {

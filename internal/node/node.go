@@ -18,7 +18,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,8 +59,8 @@ type node struct {
 	replicas atomic.Int64
 	// caller is the last member of a cluster that dialled this node while it was blank.
 	caller         *wire.Identity
+	calledAt       time.Time
 	catalogAnswers atomic.Bool
-	noteFailed     sync.Once
 }
 
 // Run runs a node until the context ends, and then stops it in good order.
@@ -144,7 +143,7 @@ func (n *node) run(ctx context.Context) error {
 			Id: n.dataDir.Node, Name: n.Name, Store: n.dataDir.Store, Zone: n.Zone,
 			Address: grpcPort.advertised, HttpAddress: httpPort.advertised,
 			OldestFormat: version.Known.Oldest, NewestFormat: version.Known.Newest,
-			Founders: n.founders(slices.Contains(n.Peers, grpcPort.advertised)),
+			Founder: len(n.Peers) == 0 || slices.Contains(n.Peers, grpcPort.advertised),
 		},
 	}, n.dialer, n.Log)
 	if err != nil {

@@ -30,7 +30,6 @@ func (m *Identity) CloneVT() *Identity {
 	r.Cluster = m.Cluster
 	r.Run = m.Run
 	r.Initialized = m.Initialized
-	r.FormerCluster = m.FormerCluster
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -222,9 +221,6 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		}
 	}
 	if this.Initialized != that.Initialized {
-		return false
-	}
-	if this.FormerCluster != that.FormerCluster {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -461,14 +457,6 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FormerCluster != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerCluster))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x81
 	}
 	if m.Initialized {
 		i--
@@ -943,9 +931,6 @@ func (m *Identity) SizeVT() (n int) {
 	if m.Initialized {
 		n += 2
 	}
-	if m.FormerCluster != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1242,16 +1227,6 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Initialized = bool(v != 0)
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerCluster", wireType)
-			}
-			m.FormerCluster = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerCluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

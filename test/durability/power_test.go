@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/node"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 )
 
@@ -39,6 +40,7 @@ func newRack(t *testing.T, nodes int) *rack {
 	for range nodes {
 		r.dirs, r.disks = append(r.dirs, t.TempDir()), append(r.disks, vfs.NewCrashableMem())
 	}
+	must(t, datadir.Init(r.dirs[0], datadir.BeginAtOnce))
 	r.start()
 	t.Cleanup(func() { r.stop() })
 	return r

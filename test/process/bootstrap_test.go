@@ -1,10 +1,8 @@
 package process
 
 import (
-	"errors"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -49,18 +47,16 @@ func TestASoleFounderThatLosesItsDiskRejoins(t *testing.T) {
 	t.Parallel()
 	cluster, c := grown(t, 4)
 	founder := cluster.Nodes()[0]
-	if notes := status(t, c).Notes; len(notes) != 1 || !strings.Contains(notes[0], "--join-only to node n1") {
-		t.Errorf("got the notes %q", notes)
-	}
 	_, err := c.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: founder.Name}})
 	must(t, err)
 	eventually(t, "the drain", func() bool { return status(t, c).Nodes[0].Replicas == 0 })
 	wipe(t, cluster, 0)
+	run(t, localtest.Binary(t), "init", founder.Dir).succeeds(t) // By mistake.
 	restart(t, cluster, 0)
 	awaitRejoin(t, founder)
 }
 
-func TestAFounderThatRemembersItsClusterBootstrapsNoOther(t *testing.T) {
+func TestAFounderThatNobodyCallsBeginsNoOtherCluster(t *testing.T) {
 	t.Parallel()
 	cluster, c := grown(t, 3)
 	founder := cluster.Nodes()[0]
@@ -69,7 +65,7 @@ func TestAFounderThatRemembersItsClusterBootstrapsNoOther(t *testing.T) {
 	cluster.PowerOff(0)
 	wipe(t, cluster, 0)
 	restart(t, cluster, 0)
-	eventually(t, "the founder to say that it waits", func() bool { return strings.Contains(logOf(founder), "has belonged to cluster") })
+	eventually(t, "the founder to say that it waits", func() bool { return strings.Contains(logOf(founder), "no cluster can be seen") })
 	time.Sleep(bootstrap.ListenTime)
 	if code, _ := request(http.DefaultClient, http.MethodPut, "http://"+founder.HTTP+"/v1/tables/records", `{"key": ["id"]}`); code != http.StatusServiceUnavailable {
 		t.Errorf("creating a table gives %d", code)
@@ -91,7 +87,7 @@ func TestAFounderThatWasWipedOnPurposeSaysHowToStartAfresh(t *testing.T) {
 	wipe(t, cluster, 0)
 	restart(t, cluster, 0)
 	eventually(t, "the advice", func() bool { return strings.Contains(logOf(founder), "`ledgerline init "+founder.Dir+"`") })
-	must(t, datadir.Init(founder.Dir))
+	run(t, localtest.Binary(t), "init", founder.Dir).succeeds(t)
 	eventually(t, "a new cluster", func() bool { return answers(founder, "/readyz") == http.StatusOK })
 
 	// Whoever knew the former cluster is kept out of it, and nobody else.
@@ -104,88 +100,45 @@ func TestAFounderThatWasWipedOnPurposeSaysHowToStartAfresh(t *testing.T) {
 	}
 }
 
-// bootstrapAgain has the sole founder's machine reinstalled while nobody can call it.
-func bootstrapAgain(t *testing.T, cluster *local.Cluster) local.Node {
-	founder := cluster.Nodes()[0]
-	cluster.Kill(1)
+func TestTheDiskOfAnAbandonedClusterStopsNobody(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{})
+	nodes := cluster.Nodes()
 	cluster.Kill(2)
-	wipe(t, cluster, 0)
-	must(t, os.RemoveAll(cluster.StateDir(0)))
-	restart(t, cluster, 0)
-	eventually(t, "a second cluster", func() bool { return answers(founder, "/readyz") == http.StatusOK })
-	return founder
-}
-
-func TestASecondClusterWithoutTablesDeniesNothingAndYields(t *testing.T) {
-	t.Parallel()
-	cluster, c := grown(t, 3)
-	founder := bootstrapAgain(t, cluster)
-	if code := getThrough(founder, "records"); code != http.StatusServiceUnavailable {
-		t.Errorf("a get gives %d", code)
+	abandoned := copyOf(t, nodes[2].Dir)
+	for i := range nodes {
+		wipe(t, cluster, i)
 	}
-	restart(t, cluster, 1, 2)
-	awaitRejoin(t, founder)
+	must(t, datadir.Init(nodes[1].Dir, datadir.Begin))
+	restart(t, cluster, 0, 1, 2)
+	for _, n := range nodes {
+		eventually(t, "a new cluster", func() bool { return answers(n, "/readyz") == http.StatusOK })
+	}
+	c := connect(t, cluster)
+	fill(t, c, "records", 20)
 	awaitHealth(t, c, 3)
+
+	wipe(t, cluster, 2)
+	must(t, os.Rename(abandoned, nodes[2].Dir))
+	restart(t, cluster, 2)
+	eventually(t, "the two clusters to meet", func() bool { return strings.Contains(logOf(nodes[2]), "belongs to another cluster") })
 	check(t, c, "records", 20)
-}
-
-func TestASecondClusterWithDataHaltsAndTheFirstGoesOn(t *testing.T) {
-	t.Parallel()
-	cluster, c := grown(t, 3)
-	founder := bootstrapAgain(t, cluster)
-	viewFile := filepath.Join(founder.Dir, "view")
-	provisional, err := os.ReadFile(viewFile)
-	must(t, err)
-	second := dial(t, client.Config{Addresses: []string{founder.GRPC}})
-	fill(t, second, "strays", 2)
-	if _, err := second.Table("absent").Get(t.Context(), row{}, &row{}); !errors.Is(err, client.ErrNotFound) {
-		t.Errorf("a cluster that has had a table says %v of another", err)
+	if code := getThrough(nodes[2], "records"); code != http.StatusServiceUnavailable {
+		t.Errorf("a get through the abandoned cluster's node gives %d", code)
 	}
-
-	restart(t, cluster, 1, 2)
-	eventually(t, "the second cluster to halt", func() bool { return !cluster.Running(0) })
-	if !cluster.Running(1) || !cluster.Running(2) {
-		t.Fatal("a good node has stopped")
+	if !cluster.Running(0) || !cluster.Running(1) {
+		t.Error("a good node has stopped")
 	}
-	// It stays halted without another call, until the operator asks for its data.
-	cluster.Freeze(1)
-	cluster.Freeze(2)
-	run(t, founder.Argv...).refuses(t, "also belong to the older cluster")
-	cluster.Thaw(1)
-	cluster.Thaw(2)
-	// It may have stopped before its own copy of the catalog had the table.
-	must(t, os.WriteFile(viewFile, provisional, 0o600))
-	kept := run(t, with(founder, "--join-only")...)
-	eventually(t, "the second cluster's data", func() bool { return getThrough(founder, "strays") == http.StatusOK })
-	must(t, kept.Process.Kill())
-	_ = kept.wait()
-
-	wipe(t, cluster, 0)
-	restart(t, cluster, 0)
-	awaitRejoin(t, founder)
-	check(t, c, "records", 20)
 }
 
-// The founder yields first, and takes the second cluster's catalog with it.
-func TestANodeThatJoinedASecondClusterYieldsToo(t *testing.T) {
+func TestAClusterBeginsOncePerInit(t *testing.T) {
 	t.Parallel()
-	cluster, c := grown(t, 3)
-	bootstrapAgain(t, cluster)
-	newcomer, err := cluster.Add()
-	must(t, err)
-	restart(t, cluster, 1, 2)
-	awaitRejoin(t, cluster.Nodes()[newcomer])
-	awaitHealth(t, c, 4)
-}
-
-func TestANodeThatMayOnlyJoinBootstrapsOncePerInit(t *testing.T) {
-	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return []string{"--join-only"} }})
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
 	n, binary := cluster.Nodes()[0], localtest.Binary(t)
 	run(t, binary, "init", n.Dir).refuses(t, "already belongs to a cluster")
 	wipe(t, cluster, 0)
 	restart(t, cluster, 0)
-	eventually(t, "the node to say that it waits", func() bool { return strings.Contains(logOf(n), "may only join") })
+	eventually(t, "the node to say that it waits", func() bool { return strings.Contains(logOf(n), "no cluster can be seen") })
 	if code := getThrough(n, "records"); code != http.StatusServiceUnavailable {
 		t.Errorf("a get gives %d", code)
 	}

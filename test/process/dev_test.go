@@ -71,7 +71,9 @@ func TestANodeRunsAloneFromAFile(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Nodes: 1})
 	cluster.Kill(0)
 	n, file := cluster.Nodes()[0], filepath.Join(t.TempDir(), "node.yaml")
-	settings := fmt.Sprintf("name: solo\ndir: %s\nlisten: %s\nhttp: 127.0.0.1:1\npeers: [%[2]s]\nmemory: 128MiB\ncores: 1\n", t.TempDir(), n.GRPC)
+	dir := t.TempDir()
+	run(t, n.Argv[0], "init", dir).succeeds(t)
+	settings := fmt.Sprintf("name: solo\ndir: %s\nlisten: %s\nhttp: 127.0.0.1:1\npeers: [%[2]s]\nmemory: 128MiB\ncores: 1\n", dir, n.GRPC)
 	must(t, os.WriteFile(file, []byte(settings), 0o600))
 	solo := run(t, n.Argv[0], "node", "--config", file, "--http", n.HTTP)
 

@@ -106,8 +106,6 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.MkdirAll(c.path("logs"), 0o755); err != nil {
 		return err
 	}
-	_, err := os.Stat(c.path("ports.json"))
-	fresh := errors.Is(err, fs.ErrNotExist)
 	// The ports come first: they are taken if this cluster is running already.
 	if err := c.ports.resume(c.path("ports.json"), c.cfg.Port, c.cfg.Nodes); err != nil {
 		return err
@@ -119,9 +117,13 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.Remove(c.path("cluster.json")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// Only the first start is spared listening for an earlier cluster.
-	if fresh {
-		if err := datadir.Init(c.plan(0).Dir); err != nil {
+	// Every node's directory is here, so if none belongs to a cluster there is none.
+	joined := false
+	for i := range c.cfg.Nodes {
+		joined = joined || datadir.Joined(c.plan(i).Dir)
+	}
+	if !joined {
+		if err := datadir.Init(c.plan(0).Dir, datadir.BeginAtOnce); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func (c *Cluster) plan(i int) Node {
 	cpus := c.cpus(i)
 	cores := cmp.Or(len(cpus), (runtime.GOMAXPROCS(0)+c.cfg.Nodes-1)/c.cfg.Nodes)
 	n.Argv = []string{
-		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir, "--state-dir", c.StateDir(i),
+		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir,
 		"--listen", n.GRPC, "--http", n.HTTP, "--peers", strings.Join(founders, ","),
 		"--cores", strconv.Itoa(cores),
 		"--memory", fmt.Sprintf("%dMiB", max(memory.DefaultMemory()/int64(c.cfg.Nodes), memory.MinMemory)>>20),
@@ -65,6 +65,3 @@ func (c *Cluster) plan(i int) Node {
 	}
 	return n
 }
-
-// StateDir is what a node's machine keeps besides its data directory, and loses when it is reinstalled.
-func (c *Cluster) StateDir(i int) string { return c.path(filepath.Join("state", strconv.Itoa(i+1))) }

@@ -43,7 +43,7 @@ func (w *world) drawLoss() func() {
 		return w.oldDisk
 	case w.succession:
 		return oneOf(w.schedule, w.emptyDisk, w.emptyDisk, w.loseMachine)
-	case w.suspect.founders() > 0 && w.chance(70):
+	case w.suspect.soleFounder() && w.chance(70):
 		return w.emptyFounder
 	case w.aim != nil:
 		return func() { w.aim.losses[w.act](w.aim.load) }

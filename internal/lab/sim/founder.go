@@ -3,14 +3,14 @@ package sim
 import (
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/node/bootstrap"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A grown cluster began as its first machine alone, whose command line names no other
-// node. On an empty disk that machine makes a real node's decisions. If it bootstraps a
-// second cluster, only that cluster's catalog is kept: no client of the first one uses it.
+// node. On an empty disk that machine makes a real node's decisions, and now and then
+// `ledgerline init` is run there again by mistake. If nobody can call it just then, it begins
+// a second cluster, which no client of the first one uses. The operator then empties its disk again.
 
 // redialTime is the longest that the real transport pauses between dials.
 const redialTime = 500 * time.Millisecond
@@ -19,20 +19,17 @@ const redialTime = 500 * time.Millisecond
 type blankStart struct {
 	at  time.Duration
 	run uint64
+	// initialized says that `ledgerline init` has been run again.
+	initialized bool
 	// dialledInTime says that a member, with a working link, was dialling it from the start.
 	dialledInTime bool
 	caller        *wire.Identity
-	// second is the cluster that it has bootstrapped, or nil.
-	second *topology.View
+	calledAt      time.Duration
+	// begun says that it has begun a second cluster.
+	begun bool
 }
 
-// founders is the machine's api.Node.Founders.
-func (m *machine) founders() uint32 {
-	if m.grown && m.number == 0 {
-		return 1
-	}
-	return 0
-}
+func (m *machine) soleFounder() bool { return m.grown && m.number == 0 }
 
 // grow has the other machines join, once the first holds the tables. It waits until each shard can lose a disk.
 func (w *world) grow() {
@@ -45,7 +42,7 @@ func (w *world) grow() {
 	w.rest()
 }
 
-// emptyFounder often keeps the others from dialling the founder, until it has bootstrapped a second cluster.
+// emptyFounder often keeps the others from dialling the founder, for longer than it listens.
 func (w *world) emptyFounder() {
 	m := w.suspect
 	w.emptyDisk()
@@ -55,21 +52,23 @@ func (w *world) emptyFounder() {
 	}
 }
 
-func (m *machine) findCluster(run uint64) {
-	m.joining, m.dark, m.blank = true, false, &blankStart{at: m.now, run: run}
+func (m *machine) findCluster(run uint64, initialized bool) {
+	m.joining, m.dark, m.blank = true, false, &blankStart{at: m.now, calledAt: m.now, run: run, initialized: initialized}
 	m.decide()
 }
 
 func (m *machine) decide() {
 	b := m.blank
-	self := &wire.Identity{Node: m.identity(), Run: b.run}
-	evidence := bootstrap.Evidence{Self: self, Peers: []bootstrap.Answer{{Identity: self}}, Caller: b.caller, Listened: m.now - b.at}
+	self := &wire.Identity{Node: m.identity(), Run: b.run, Initialized: b.initialized}
+	evidence := bootstrap.Evidence{Self: self, Peers: []bootstrap.Answer{{Identity: self}}, Caller: b.caller, Quiet: m.now - b.calledAt}
 	switch decision, err := bootstrap.Decide(evidence, m.view.Cluster+1); {
 	case err != nil:
 		m.after(m.upTo(redialTime), m.decide)
+	case decision.Genesis != nil && !b.initialized:
+		m.fail("%s has begun a second cluster without `ledgerline init`", m)
 	case decision.Genesis != nil:
-		m.note("%s bootstraps a second cluster", m)
-		b.second = new(topology.View).Apply(decision.Genesis)
+		m.note("%s begins a second cluster", m)
+		b.begun = true
 	default:
 		m.blank = nil
 		m.join(b.run)
@@ -86,14 +85,14 @@ func (p *process) dial(to *machine) {
 	p.after(p.upTo(redialTime), func() {
 		switch {
 		case to.blank != b:
-		case b.second == nil:
-			b.caller = &wire.Identity{Cluster: p.view.Cluster, Node: p.machine.identity()}
+		case !b.begun:
+			b.caller, b.calledAt = &wire.Identity{Cluster: p.view.Cluster, Node: p.machine.identity()}, p.now
 		case b.dialledInTime:
 			p.fail("%s has bootstrapped a second cluster while the first was dialling it", to)
-		case bootstrap.Meet(to.identity(), b.second, p.view.Cluster) == bootstrap.Yield:
-			p.note("%s yields to the first cluster", to)
+		default:
+			p.note("the operator empties %s again", to)
 			to.replaceDisk()
-			to.findCluster(p.rand.Uint64() | 1)
+			to.findCluster(p.rand.Uint64()|1, false)
 		}
 	})
 }

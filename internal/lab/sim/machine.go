@@ -114,7 +114,7 @@ func (m *machine) String() string { return fmt.Sprint("m", m.number) }
 
 func (m *machine) identity() *api.Node {
 	return &api.Node{
-		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founders: m.founders(),
+		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founder: m.soleFounder(),
 		OldestFormat: version.Known.Oldest, NewestFormat: m.newestFormat(),
 	}
 }
@@ -129,8 +129,8 @@ func (m *machine) boot() {
 		m.start(run)
 		return
 	}
-	if m.founders() > 0 {
-		m.findCluster(run)
+	if m.soleFounder() {
+		m.findCluster(run, run&2 == 0)
 		return
 	}
 	m.join(run)

@@ -82,20 +82,13 @@ func (v *View) Table(id api.TableID) *api.Table { return v.tables[id] }
 // TableNamed returns the table that has a name now, or nil. It may be one that is being dropped.
 func (v *View) TableNamed(name string) *api.Table { return v.named[name] }
 
-// NoTable says why TableNamed found nothing. A provisional cluster cannot vouch that there is no such table.
+// NoTable says why TableNamed found nothing.
 func (v *View) NoTable(name string) *api.Error {
 	if len(v.OnlyTables) > 0 && !slices.Contains(v.OnlyTables, name) {
 		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on a table named %.128q", name)
 	}
-	if v.Provisional() {
-		return api.Errorf(api.Error_UNAVAILABLE, "this cluster was started without `ledgerline init`, and has had no table yet: "+
-			"create %.128q if it is new, or start the other nodes if its founders have lost their disks", name)
-	}
 	return api.Errorf(api.Error_NOT_FOUND, "there is no table %.128q", name)
 }
-
-// Provisional reports whether the cluster may have been bootstrapped by mistake, and has never had a table.
-func (v *View) Provisional() bool { return v.shards[api.CatalogShard].GetProvisional() }
 
 // Eras names each time that the catalog has gone on without replicas that were given up, oldest first.
 func (v *View) Eras() []uint64 { return v.shards[api.CatalogShard].GetEras() }
@@ -104,18 +97,6 @@ func (v *View) Eras() []uint64 { return v.shards[api.CatalogShard].GetEras() }
 func (v *View) Forked(eras []uint64) bool {
 	shared := min(len(eras), len(v.Eras()))
 	return !slices.Equal(eras[:shared], v.Eras()[:shared])
-}
-
-// Outgrew reports whether a node could bootstrap a second cluster without all of this one's nodes being blank.
-func (v *View) Outgrew(n *api.Node) bool {
-	if n.Founders == 0 {
-		return false
-	}
-	names := map[string]bool{} // A replaced store shares its name with its successor.
-	for _, other := range v.nodes {
-		names[other.Name] = true
-	}
-	return len(names) > int(n.Founders)
 }
 
 // Shard returns a shard, or nil.
@@ -144,7 +125,7 @@ func (v *View) Shards() []*api.Shard { return sorted(v.shards) }
 
 // SameSettings reports whether two accounts of a node agree in all that its command line and its program decide. Either may be nil.
 func SameSettings(a, b *api.Node) bool {
-	return a.GetAddress() == b.GetAddress() && a.GetHttpAddress() == b.GetHttpAddress() && a.GetZone() == b.GetZone() && a.GetFounders() == b.GetFounders() &&
+	return a.GetAddress() == b.GetAddress() && a.GetHttpAddress() == b.GetHttpAddress() && a.GetZone() == b.GetZone() && a.GetFounder() == b.GetFounder() &&
 		a.GetOldestFormat() == b.GetOldestFormat() && a.GetNewestFormat() == b.GetNewestFormat()
 }
 

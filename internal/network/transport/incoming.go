@@ -28,8 +28,11 @@ func (t *Transport) servePeer(in *ingress.Conn, serving *tls.Config) (err error)
 	if err := conn.ReceiveHandshake(&hello); err != nil {
 		return err
 	}
-	if self, from := t.Identity(), hello.From; from.GetCluster() != self.Cluster && from.GetNode() != nil && hello.Name == self.Node.Name {
-		t.noteConflict(from)
+	if self, from := t.Identity(), hello.From; self.Cluster == 0 && from.GetCluster() != 0 && from.GetNode() != nil && hello.Name == self.Node.Name {
+		select {
+		case t.callers <- from:
+		default:
+		}
 	}
 	c := t.newConnection(life, hangUp, conn)
 	accepted := t.accepts(&hello)

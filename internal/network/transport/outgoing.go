@@ -170,9 +170,6 @@ func (p *peer) handshake(conn *framed.Conn, node *api.Node) (*wire.Welcome, erro
 	}
 	switch {
 	case cluster != 0 && cluster != self.Cluster:
-		if found.GetName() == node.Name {
-			p.t.noteConflict(welcome.Identity)
-		}
 		return nil, fmt.Errorf("%s belongs to another cluster", node.Address)
 	case found.GetName() != node.Name:
 		return nil, fmt.Errorf("%s is node %q", node.Address, found.GetName())

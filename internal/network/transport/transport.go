@@ -44,10 +44,10 @@ type Transport struct {
 	refused func(from net.Addr, err error)
 	self    atomic.Pointer[wire.Identity]
 	// host is set once, before ready is closed.
-	host      Host
-	ready     chan struct{}
-	conflicts chan *wire.Identity
-	tooOld    chan error
+	host    Host
+	ready   chan struct{}
+	callers chan *wire.Identity
+	tooOld  chan error
 	// numbers orders the connections.
 	numbers   atomic.Uint64
 	peers     sync.Map // api.NodeID to *peer
@@ -65,7 +65,7 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), conflicts: make(chan *wire.Identity, 1)}
+	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), callers: make(chan *wire.Identity, 1)}
 	t.refused = func(net.Addr, error) {}
 	t.tooOld = make(chan error, 1)
 	t.self.Store(self)
@@ -144,16 +144,9 @@ func (t *Transport) Unreachable() (nodes []api.NodeID) {
 	return nodes
 }
 
-// Conflicts yields nodes of other clusters: those that have dialled this node by its name, and
-// those that have answered under the name of a peer. Both recur, so only one is kept.
-func (t *Transport) Conflicts() <-chan *wire.Identity { return t.conflicts }
-
-func (t *Transport) noteConflict(other *wire.Identity) {
-	select {
-	case t.conflicts <- other:
-	default:
-	}
-}
+// Callers yields members of a cluster that have dialled this node by its name while it
+// was blank. They dial again and again, so only one is kept.
+func (t *Transport) Callers() <-chan *wire.Identity { return t.callers }
 
 // Locate returns a node with the best address known for it, or nil.
 func (t *Transport) Locate(node api.NodeID) *api.Node { return t.peer(node).locate() }

@@ -188,11 +188,11 @@ func (c *control) SetView(view *topology.View) {
 			}
 		}
 	}
-	// The catalog's replicas keep dialling whoever could bootstrap, even if it holds
+	// The catalog's replicas keep dialling every founder, even if it holds
 	// nothing. That is how it finds the cluster after losing its disk.
 	if slices.ContainsFunc(view.Shard(api.CatalogShard).GetMembers(), func(m *api.Member) bool { return m.Node == self }) {
 		for _, n := range view.Nodes() {
-			if n.Founders > 0 && n.Id != self {
+			if n.Founder && n.Id != self {
 				partners = append(partners, n.Id)
 			}
 		}

@@ -174,9 +174,6 @@ func (l *leader) createTable(e *edit, c *api.CreateTable, subject *wire.AlterOut
 	if err := l.checkCapacity(0, layout{baseShards: int(shards), replicas: cmp.Or(int(c.Replicas), api.DefaultReplicas)}); err != nil {
 		return err
 	}
-	if l.ahead.Provisional() {
-		e.shard(api.CatalogShard).Provisional = false
-	}
 	e.last.Table++
 	t := &api.Table{Id: e.last.Table, Name: c.Name, Key: c.Key, Replicas: c.Replicas, Version: e.version, UsedIds: l.inheritance(c.Name)}
 	t.Ranges = l.createShards(e, t, 0, shards)

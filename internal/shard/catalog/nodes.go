@@ -33,7 +33,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 func relocate(e *edit, n, to *api.Node) {
 	if !topology.SameSettings(n, to) {
 		n = e.node(n.Id)
-		n.Address, n.HttpAddress, n.Zone, n.Founders = to.Address, to.HttpAddress, to.Zone, to.Founders
+		n.Address, n.HttpAddress, n.Zone, n.Founder = to.Address, to.HttpAddress, to.Zone, to.Founder
 		n.OldestFormat, n.NewestFormat = to.OldestFormat, to.NewestFormat
 	}
 }
@@ -80,7 +80,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 	}
 	e.last.Node++
 	id := e.last.Node
-	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founders: n.Founders, Version: e.version}
+	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founder: n.Founder, Version: e.version}
 	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
 	e.nodes[id].Incarnation = join.Run
 	l.roll.admit(id, join.Run)

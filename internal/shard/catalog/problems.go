@@ -26,21 +26,6 @@ func problems(view *topology.View, status *api.StatusReply, emptied []api.NodeID
 	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status, emptied), diskProblems(status), nodeProblems(status), damageProblems(status), indexProblems(status))
 }
 
-// notes gives advice that needs no haste.
-func notes(view *topology.View) (all []string) {
-	if view.Provisional() {
-		all = append(all, "This cluster was started without `ledgerline init`, and has had no table yet. "+
-			"If its founders have lost their disks, create none: start the other nodes, and the founders rejoin them.")
-	}
-	var founders []string
-	for _, n := range view.Nodes() {
-		if current(n) && view.Outgrew(n) {
-			founders = append(founders, n.Name)
-		}
-	}
-	return note(all, "The cluster has outgrown its founders. Reinstalled, and cut off from the rest, they would bootstrap a second one. Add --join-only to %s.", "node", founders)
-}
-
 func shardProblems(view *topology.View, status *api.StatusReply, emptied []api.NodeID) (all []string) {
 	nodes, up := 0, map[api.NodeID]bool{}
 	for _, n := range status.Nodes {

@@ -49,7 +49,7 @@ func (c census) status(view *topology.View, catalogUp bool, emptied ...api.NodeI
 		}
 	}
 	status.Problems = append(problems(view, status, emptied), c.dropProblems(view)...)
-	status.Notes = slices.Concat(notes(view), damageNotes(status), formatNotes(view))
+	status.Notes = slices.Concat(damageNotes(status), formatNotes(view))
 	return status
 }
 

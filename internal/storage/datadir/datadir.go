@@ -8,7 +8,7 @@
 //	log/  data/     the Raft log and the storage engine, each with a label that names the store
 //	log.end         how far the Raft log has got
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
-//	INIT, HALTED    permission to bootstrap a cluster; why the store must not be served (permission.go)
+//	INIT            permission to begin a cluster (permission.go)
 //
 // Joining writes the view, then makes the log and the data, and only then names
 // the cluster in the identity. So a crash leaves either a blank directory, of which
@@ -98,6 +98,12 @@ func (f *Dir) Close() { _ = f.lock.Close() }
 
 // Blank reports whether the directory has yet to join a cluster.
 func (f *Dir) Blank() bool { return f.Cluster == 0 }
+
+// Absolute returns the directory's full path.
+func (f *Dir) Absolute() string {
+	abs, _ := filepath.Abs(f.dir) // It fails only without a working directory, and then so has Open.
+	return abs
+}
 
 // LogDir is where the Raft log lives.
 func (f *Dir) LogDir() string { return f.path(logDir) }

@@ -8,50 +8,53 @@ import (
 	"path/filepath"
 )
 
+// initFile holds a Permission.
+const initFile = "INIT"
+
+// Permission is an operator's leave to begin one cluster. Seeing any cluster uses it up.
+type Permission string
+
 const (
-	// initFile is an operator's permission to bootstrap one cluster. Joining any cluster uses it up.
-	initFile = "INIT"
-	// haltFile says why the store must not be served. It outlasts the process, or a
-	// supervisor's restarts would each serve it for a moment.
-	haltFile = "HALTED"
+	// Begin has the founders listen for an earlier cluster first.
+	Begin Permission = "begin"
+	// BeginAtOnce is for a caller that starts every node itself, and so knows that there is none.
+	BeginAtOnce Permission = "begin at once"
 )
 
-// Init permits the node of a data directory to bootstrap a cluster. The node may be running.
-func Init(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, viewFile)); err == nil {
-		return fmt.Errorf("%s already belongs to a cluster", dir)
+// Joined reports whether a data directory belongs to a cluster. Its node may be running.
+func Joined(dir string) bool {
+	f := &Dir{dir: dir}
+	return f.has(viewFile) || f.has(viewFile+copySuffix) || f.has(logDir) || f.has(dataDir)
+}
+
+// Init durably permits the node of a data directory to begin a cluster. The node may be running.
+func Init(dir string, p Permission) error {
+	if Joined(dir) {
+		return fmt.Errorf("%s already belongs to a cluster, and is left as it is", dir)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, initFile), nil, 0o600)
-}
-
-// Initialized reports whether Init's permission is still there.
-func (f *Dir) Initialized() bool { return f.has(initFile) }
-
-// UseUpInit durably takes that permission away.
-func (f *Dir) UseUpInit() error { return f.remove(initFile) }
-
-// Halt durably notes why the store must not be served.
-func (f *Dir) Halt(why error) error { return f.replace(haltFile, []byte(why.Error())) }
-
-// Halted returns the reason that Halt has noted, or nil.
-func (f *Dir) Halted() error {
-	why, err := os.ReadFile(f.path(haltFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err := os.WriteFile(filepath.Join(dir, initFile), []byte(p), 0o600); err != nil {
 		return err
 	}
-	return errors.New(string(why))
+	return syncDir(dir)
 }
 
-// Resume undoes Halt.
-func (f *Dir) Resume() error { return f.remove(haltFile) }
+// Permission returns what Init has permitted, or "" if that is used up or was never given.
+func (f *Dir) Permission() Permission {
+	if !f.has(initFile) {
+		return ""
+	}
+	if text, _ := os.ReadFile(f.path(initFile)); Permission(text) == BeginAtOnce {
+		return BeginAtOnce
+	}
+	return Begin
+}
 
-func (f *Dir) remove(name string) error {
-	err := os.Remove(f.path(name))
+// UseUpInit durably takes the permission away.
+func (f *Dir) UseUpInit() error {
+	err := os.Remove(f.path(initFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

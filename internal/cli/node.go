@@ -105,8 +105,12 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of text")
-	f.Bool("join-only", true, "") // Earlier deployment files set it.
-	_ = f.MarkDeprecated("join-only", `only "ledgerline init" begins a cluster, with or without it`)
+	// Earlier deployment files and command lines have these.
+	f.Bool("join-only", true, "")
+	f.String("state-dir", "", "")
+	for _, name := range []string{"join-only", "state-dir"} {
+		_ = f.MarkDeprecated(name, `it does nothing, since only "ledgerline init" begins a cluster`)
+	}
 	return cmd
 }
 

@@ -47,8 +47,16 @@ Only frames of the last second that are spoiled in place still look like an old 
 The restart rule lets no two damaged replicas vouch for each other. A replica that has lost only entries or state still knows where its log ended. If a sound
 replica's log is as up to date as that, nothing can have been on the two alone, and they go on without an operator.
 
-A damaged replica must not vouch for an old disk either, and any machine that has rebooted may have one. To wait whenever the two meet would need an operator after every
-loss of power that also harms a disk. So they wait only on evidence: an entry that the damaged one knew to be committed is in no log. `docs/promises.md` says what that leaves.
+A damaged replica must not vouch for an old disk either, and any machine that has rebooted may have one.
+
+| Option | Verdict |
+|---|---|
+| Wait only on evidence: an entry that the damaged one knew to be committed is in no log (last at 7519856) | It spared the operator after a loss of power that also harms a disk. But a log that has lost its end has lost the evidence too, and a commit index trails by up to a second. We wrote that down as an assumption, which was no fix. |
+| The rebooted one does not count the damaged one's answer | Not enough: the damaged one counts the old disk's, becomes normal, and then vouches for it. |
+| **Neither counts the other's, until some log reaches the lost end** (chosen) | It needs no commit index. It needs to know which disks cannot be old: those whose replica has been normal since the machine booted. |
+
+The price is an operator, where a log loses entries that no other log has while a second machine of three reboots. No rule can do better, since the same three disks result if the second is an old copy.
+The simulation now sets one log of `cutTwoLogs` back instead of cutting it, and catches the old rule (`lost-end-vouches`).
 
 ## What the tests found
 

@@ -662,14 +662,14 @@ type ReplicaMeta struct {
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Its crash vector, by replica.
 	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
-	// The incarnation of its node in which it has nothing to recover, or 0.
+	// The incarnation of its node in which it was last normal, or 0. While that lasts, its disk is no old copy.
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
+	// It has begun to recover, and is not yet normal again.
+	Rejoining bool `protobuf:"varint,10,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	// The space whose state it has given up. It is kept until a snapshot is installed.
 	FormerSpace uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
 	// While it is damaged: where its log ended, if it is sure of that and of its vote.
-	FormerEnd *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
-	// While it is damaged: the last entry that it knew to be committed. The term may be too low.
-	FormerCommit  *LogEnd `protobuf:"bytes,14,opt,name=former_commit,json=formerCommit,proto3" json:"former_commit,omitempty"`
+	FormerEnd     *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +760,13 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 	return 0
 }
 
+func (x *ReplicaMeta) GetRejoining() bool {
+	if x != nil {
+		return x.Rejoining
+	}
+	return false
+}
+
 func (x *ReplicaMeta) GetFormerSpace() uint64 {
 	if x != nil {
 		return x.FormerSpace
@@ -770,13 +777,6 @@ func (x *ReplicaMeta) GetFormerSpace() uint64 {
 func (x *ReplicaMeta) GetFormerEnd() *LogEnd {
 	if x != nil {
 		return x.FormerEnd
-	}
-	return nil
-}
-
-func (x *ReplicaMeta) GetFormerCommit() *LogEnd {
-	if x != nil {
-		return x.FormerCommit
 	}
 	return nil
 }
@@ -1181,8 +1181,8 @@ type RejoinAnswer struct {
 	Absent bool `protobuf:"varint,11,opt,name=absent,proto3" json:"absent,omitempty"`
 	// Where a damaged replica's log ended, if it is sure of that and of its vote.
 	FormerEnd *LogEnd `protobuf:"bytes,50,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
-	// The last entry that a damaged replica knew to be committed.
-	FormerCommit  *LogEnd `protobuf:"bytes,51,opt,name=former_commit,json=formerCommit,proto3" json:"former_commit,omitempty"`
+	// Its disk is known to be no old copy, so it has lost nothing that it does not know of.
+	Current       bool `protobuf:"varint,12,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,11 +1301,11 @@ func (x *RejoinAnswer) GetFormerEnd() *LogEnd {
 	return nil
 }
 
-func (x *RejoinAnswer) GetFormerCommit() *LogEnd {
+func (x *RejoinAnswer) GetCurrent() bool {
 	if x != nil {
-		return x.FormerCommit
+		return x.Current
 	}
-	return nil
+	return false
 }
 
 type SnapshotChunk struct {
@@ -1667,7 +1667,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xd2\x03\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xb2\x03\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1676,11 +1676,12 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
-	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12!\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
+	"\trejoining\x18\n" +
+	" \x01(\bR\trejoining\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
 	"\n" +
-	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12<\n" +
-	"\rformer_commit\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"<\n" +
+	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
@@ -1705,7 +1706,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xa3\x04\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xff\x03\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -1721,8 +1722,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\bR\adamaged\x12\x16\n" +
 	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
 	"\n" +
-	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12<\n" +
-	"\rformer_commit\x183 \x01(\v2\x17.ledgerline.wire.LogEndR\fformerCommit\"\xe7\x01\n" +
+	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
+	"\acurrent\x18\f \x01(\bR\acurrent\"\xe7\x01\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1802,22 +1803,20 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	9,  // 12: ledgerline.wire.ReplicaMeta.former_commit:type_name -> ledgerline.wire.LogEnd
-	9,  // 13: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 14: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 15: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 16: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 17: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 18: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 19: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 20: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	9,  // 21: ledgerline.wire.RejoinAnswer.former_commit:type_name -> ledgerline.wire.LogEnd
-	22, // 22: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 12: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 13: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	12, // 14: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 15: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 16: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 17: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 18: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 19: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	22, // 20: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

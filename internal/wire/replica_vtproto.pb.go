@@ -266,9 +266,9 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Founders = m.Founders.CloneVT()
 	r.Damaged = m.Damaged
 	r.NormalIn = m.NormalIn
+	r.Rejoining = m.Rejoining
 	r.FormerSpace = m.FormerSpace
 	r.FormerEnd = m.FormerEnd.CloneVT()
-	r.FormerCommit = m.FormerCommit.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -434,7 +434,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Damaged = m.Damaged
 	r.Absent = m.Absent
 	r.FormerEnd = m.FormerEnd.CloneVT()
-	r.FormerCommit = m.FormerCommit.CloneVT()
+	r.Current = m.Current
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -916,13 +916,13 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.NormalIn != that.NormalIn {
 		return false
 	}
+	if this.Rejoining != that.Rejoining {
+		return false
+	}
 	if this.FormerSpace != that.FormerSpace {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
-		return false
-	}
-	if !this.FormerCommit.EqualVT(that.FormerCommit) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1203,10 +1203,10 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 	if this.Absent != that.Absent {
 		return false
 	}
-	if !this.FormerEnd.EqualVT(that.FormerEnd) {
+	if this.Current != that.Current {
 		return false
 	}
-	if !this.FormerCommit.EqualVT(that.FormerCommit) {
+	if !this.FormerEnd.EqualVT(that.FormerEnd) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1990,16 +1990,6 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FormerCommit != nil {
-		size, err := m.FormerCommit.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x72
-	}
 	if m.FormerEnd != nil {
 		size, err := m.FormerEnd.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2014,6 +2004,16 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerSpace))
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.Rejoining {
+		i--
+		if m.Rejoining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.NormalIn != 0 {
 		i -= 8
@@ -2430,18 +2430,6 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FormerCommit != nil {
-		size, err := m.FormerCommit.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x9a
-	}
 	if m.FormerEnd != nil {
 		size, err := m.FormerEnd.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2453,6 +2441,16 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Current {
+		i--
+		if m.Current {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Absent {
 		i--
@@ -3128,15 +3126,14 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.NormalIn != 0 {
 		n += 9
 	}
+	if m.Rejoining {
+		n += 2
+	}
 	if m.FormerSpace != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerSpace))
 	}
 	if m.FormerEnd != nil {
 		l = m.FormerEnd.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.FormerCommit != nil {
-		l = m.FormerCommit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3321,12 +3318,11 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	if m.Absent {
 		n += 2
 	}
+	if m.Current {
+		n += 2
+	}
 	if m.FormerEnd != nil {
 		l = m.FormerEnd.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.FormerCommit != nil {
-		l = m.FormerCommit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5065,6 +5061,26 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NormalIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejoining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rejoining = bool(v != 0)
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerSpace", wireType)
@@ -5117,42 +5133,6 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.FormerEnd = &LogEnd{}
 			}
 			if err := m.FormerEnd.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerCommit", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.FormerCommit == nil {
-				m.FormerCommit = &LogEnd{}
-			}
-			if err := m.FormerCommit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6241,6 +6221,26 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Current", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Current = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerEnd", wireType)
@@ -6274,42 +6274,6 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.FormerEnd = &LogEnd{}
 			}
 			if err := m.FormerEnd.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 51:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerCommit", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.FormerCommit == nil {
-				m.FormerCommit = &LogEnd{}
-			}
-			if err := m.FormerCommit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -89,7 +89,7 @@ func (w *world) beginAct() bool {
 		return false
 	}
 	w.act++
-	w.othersMayBeOld, w.suspectRebooted = false, false
+	w.othersMayBeOld, w.suspectRebooted, w.mendable = false, false, false
 	w.stats.LaterActs++
 	w.suspect, w.healed, w.undos, w.lostNode = w.nextSuspect(), false, nil, 0
 	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)

@@ -30,6 +30,7 @@ func aimOf(seed uint64) *aim {
 	case 19:
 		rare := []*aim{
 			aimAt(3, (*workload).damageLog, (*workload).loseBesideRestarts),
+			aimAt(3, (*workload).cutTwoLogs, (*workload).cutTwoLogs),
 			aimAt(3, (*workload).tearSnapshots, (*workload).tearSnapshots),
 			aimAt(3, (*workload).loseLeaderAtRemoval),
 			aimAt(3, (*workload).cloneNewcomer, (*workload).cloneNewcomer),

@@ -111,6 +111,7 @@ func (w *world) damageTwoLogs() {
 			if w.canMend(images) {
 				w.note("the last flips stay")
 				w.stats.DamagedPairs++
+				w.mendable = true
 				for _, m := range pair {
 					m.disk.files = images[m].files
 				}
@@ -121,9 +122,10 @@ func (w *world) damageTwoLogs() {
 	w.faultsUntil = max(w.faultsUntil, w.now+age)
 }
 
-// cutTwoLogs takes the ends of two logs that the third replicas have not got, in a loss of power. Nothing may be
-// served then, and no operator can help without losing writes. So the fault ends with the true disks back in place.
+// cutTwoLogs takes the ends of two logs that the third replicas have not got, in a loss of power. One may be an old copy instead.
+// Nothing may be served then, and no operator can help without losing writes. So the fault ends with the true disks back in place.
 func (w *world) cutTwoLogs() {
+	old := oneOf(w.schedule, nil, w.suspect.image())
 	others := w.othersThan(w.suspect)
 	pair, age := []*machine{w.suspect, others[0]}, time.Second+w.upTo(3*time.Second)
 	others[len(others)-1].takeAway(age)
@@ -134,11 +136,15 @@ func (w *world) cutTwoLogs() {
 		for _, m := range pair {
 			m.keepDown(w.upTo(time.Second), true)
 			whole, names := m.image(), logNames(m.disk)
-			last := names[len(names)-1]
-			content := readFile(m.disk.files, last)
-			w.note("%s of %s is cut short", last, m)
-			writeFile(m.disk.files, last, content[:w.usedOffset(content)/2])
-			syncDir(m.disk.files, "log")
+			if last := names[len(names)-1]; m == w.suspect && old != nil && old.node == m.disk.node {
+				w.note("the disk of %s is replaced by its copy", m)
+				m.disk = old
+			} else {
+				content := readFile(m.disk.files, last)
+				w.note("%s of %s is cut short", last, m)
+				writeFile(m.disk.files, last, content[:w.usedOffset(content)/2])
+				syncDir(m.disk.files, "log")
+			}
 			w.during(3*time.Second, func() {
 				m.crash(true)
 				w.note("%s gets its whole disk back", m)

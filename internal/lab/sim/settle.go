@@ -9,7 +9,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval = 100 * time.Millisecond
+	// The operator leaves the cluster to itself for this long.
+	patience = 5 * time.Second
+)
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
@@ -22,7 +26,9 @@ func (w *world) settle(when string) bool {
 		if w.now > deadline {
 			w.fail("the cluster does not settle %s: %s", when, problem)
 		}
-		w.giveUpOnLost(reports)
+		if w.now > deadline-settleTimeout+patience {
+			w.giveUpOnLost(reports)
+		}
 	}
 	return false
 }
@@ -47,20 +53,28 @@ func (w *world) awaitAway() {
 	w.await("lost machines to be marked away", func() bool { return !slices.ContainsFunc(w.machines, unnoticed) })
 }
 
-// giveUpOnLost does what an operator would if a shard waits for a store that is lost for good.
+// giveUpOnLost does what an operator would if a shard waits for a store that is lost for good, or for what a damaged one has lost.
 func (w *world) giveUpOnLost(reports []*wire.Report) {
-	if !slices.ContainsFunc(reports, func(r *wire.Report) bool { return slices.Contains(r.WaitingFor, w.lostNode) }) {
-		return
-	}
 	if !w.othersMayBeOld {
 		return // A majority on disks that are known to be current needs no operator.
 	}
-	lost := &wire.Lost{Nodes: []api.NodeID{w.lostNode}}
+	lost := &wire.Lost{}
+	for _, r := range reports {
+		if slices.Contains(r.WaitingFor, w.lostNode) {
+			lost.Nodes = []api.NodeID{w.lostNode}
+		}
+		if r.WaitingDamaged != 0 && !w.mendable {
+			lost.Replicas = append(lost.Replicas, r.WaitingDamaged)
+		}
+	}
+	if len(lost.Nodes)+len(lost.Replicas) == 0 {
+		return
+	}
 	for _, p := range w.processes() {
 		p.do(func() { p.host.GiveUp(lost) })
 	}
 	if !w.givingUp {
-		w.note("node %d is given up", w.lostNode)
+		w.note("nodes %v and replicas %v are given up", lost.Nodes, lost.Replicas)
 		w.givingUp = true
 		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
 	}

@@ -116,6 +116,8 @@ type world struct {
 	othersMayBeOld bool
 	// suspectRebooted says the same of the suspect, which counts as another store if a trap then takes a different one.
 	suspectRebooted bool
+	// mendable says that all which this act's damage took from one log is in another.
+	mendable bool
 	// onRemoval, unless nil, is called when a shard's leader applies the removal of a member.
 	onRemoval func(shard api.ShardID, leader *machine, removed api.ReplicaID)
 	// A fault of many steps holds off the healing until then.

@@ -13,10 +13,8 @@ type recovery struct {
 	Start
 	// answers holds those that count, by replica.
 	answers map[api.ReplicaID]*wire.RejoinAnswer
-	// damaged lists the replicas whose answers did not count, because both they and this one are damaged.
-	damaged []api.ReplicaID
-	// furthest is the end of the most up-to-date log that any answer has shown.
-	furthest Position
+	// discounted holds those that do not, since a write may have been on that disk and this one alone.
+	discounted map[api.ReplicaID]*wire.RejoinAnswer
 	// group is the newest that any answer has shown.
 	group *wire.Group
 	// changes holds the unapplied changes of the group, by the replica that last reported them.
@@ -31,6 +29,7 @@ type Changes struct {
 
 // Facts are what the replica knows at one moment, besides its answers.
 type Facts struct {
+	Node api.NodeID
 	// Group is the one that it has applied, and Last the end of its log.
 	Group *wire.Group
 	Last  Position
@@ -42,8 +41,8 @@ type Facts struct {
 
 func reported(a *wire.RejoinAnswer) Position { return Position{a.LastTerm, a.LastIndex} }
 
-// Answered takes an answer whose vector has been merged.
-func (s *State) Answered(a *wire.RejoinAnswer) {
+// Answered takes an answer whose vector has been merged. This replica's own log ends at last.
+func (s *State) Answered(a *wire.RejoinAnswer, last Position) {
 	r, theirs := s.recovery, vector(a.Vector)
 	if r == nil || compare(theirs.of(s.self), s.vector.of(s.self)) != 0 {
 		return // It answers another incarnation.
@@ -55,17 +54,12 @@ func (s *State) Answered(a *wire.RejoinAnswer) {
 		r.group = a.Group.CloneVT()
 	}
 	a = a.CloneVT()
-	if r.furthest.Before(reported(a)) {
-		r.furthest = reported(a)
-	}
 	r.changes[a.From] = Changes{a.Promoted, a.Removed}
-	if a.Damaged && r.Damaged && !r.covers(a.FormerEnd) && !r.covers(r.FormerEnd) {
-		// A write may have been on these two disks alone.
-		if !slices.Contains(r.damaged, a.From) {
-			r.damaged = append(r.damaged, a.From)
-		}
+	if r.bothMayHaveForgotten(a, last) {
+		r.discounted[a.From] = a
 		return
 	}
+	delete(r.discounted, a.From)
 	// Each answer is enough by itself, so the lowest is kept: the entry that was reported may have been lost since.
 	earlier := r.answers[a.From]
 	if earlier == nil && s.phase == Recovering || earlier != nil && reported(a).Before(reported(earlier)) {
@@ -73,15 +67,27 @@ func (s *State) Answered(a *wire.RejoinAnswer) {
 	}
 }
 
-// covers reports whether an undamaged replica's log is as up to date as one that was lost.
-// Then it has every committed entry of that one, which is what a vote relies on too.
-func (r *recovery) covers(lost *wire.LogEnd) bool {
-	for _, a := range r.answers {
-		if lost != nil && !a.Damaged && !reported(a).Before(Position{lost.Term, lost.Index}) {
-			return true
-		}
+// bothMayHaveForgotten reports whether a write that only this replica and the answerer held may be gone from both.
+// That is so if one has lost entries that no log makes up for, and the other has too, or may be an old copy.
+// Two that only may be old copies must believe each other, since that is how every loss of power looks.
+func (r *recovery) bothMayHaveForgotten(a *wire.RejoinAnswer, last Position) bool {
+	// A log that is as up to date as a lost one has all its committed entries, which is what a vote relies on too.
+	furthest := later(last, reported(a))
+	for _, counted := range r.answers {
+		furthest = later(furthest, reported(counted))
 	}
-	return false
+	lost := func(d Disk) bool {
+		return d.Damaged && (d.FormerEnd == nil || furthest.Before(Position{d.FormerEnd.Term, d.FormerEnd.Index}))
+	}
+	mine, theirs := r.Disk, Disk{a.Current, a.Damaged, a.FormerEnd}
+	return lost(mine) && (lost(theirs) || !theirs.Current) || lost(theirs) && !mine.Current
+}
+
+func later(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
 }
 
 // ToAsk returns the replicas to ask now. It includes all that the catalog lists,
@@ -124,7 +130,7 @@ func (s *State) NewestGroup(f Facts) *wire.Group {
 // Advance moves on as far as the facts allow. If that ends the phase Recovering, it returns the
 // term that the replica must be in, at least, and cast no new vote in. Otherwise it returns 0.
 func (s *State) Advance(f Facts) (term api.Term) {
-	if s.phase == Recovering && len(s.unanswered(f)) == 0 && !s.lostTheOnlyCopy(f) && !s.nobodyHas(s.recovery.FormerCommit, f) {
+	if s.phase == Recovering && len(s.unanswered(f)) == 0 && !s.lostTheOnlyCopy(f) {
 		s.phase, term = CatchingUp, 1
 		for _, a := range s.recovery.answers {
 			term = max(term, a.Term)
@@ -148,14 +154,6 @@ func (s *State) lostTheOnlyCopy(f Facts) bool {
 	return s.recovery.Damaged && len(voters) == 1 && voters[0].Replica == s.self
 }
 
-// nobodyHas reports whether an entry that a damaged replica knew to be committed is in no log that has been heard of.
-// Then a second disk has forgotten it, though it looks sound. That loss is for an operator to accept, by giving a voter up.
-func (s *State) nobodyHas(committed *wire.LogEnd, f Facts) bool {
-	entry := Position{committed.GetTerm(), committed.GetIndex()}
-	accepted := slices.ContainsFunc(s.voters(f), func(v *api.Member) bool { return s.IsGivenUp(v.Replica) })
-	return f.Last.Before(entry) && s.recovery.furthest.Before(entry) && !accepted
-}
-
 // MayVoteFor reports whether a log that ends at last reaches the recovery target.
 func (s *State) MayVoteFor(last Position) bool {
 	if s.recovery != nil {
@@ -169,10 +167,17 @@ func (s *State) MayVoteFor(last Position) bool {
 }
 
 // WaitingFor returns the replicas whose answers are missing, or that are down with a log which this one has yet to reach.
+// Where this replica's own damage discounts a sound one's answer it names itself, since it is the one to give up.
 func (s *State) WaitingFor(f Facts) []*api.Member {
 	switch s.phase {
 	case Recovering:
-		return s.unanswered(f)
+		missing := s.unanswered(f)
+		for i, m := range missing {
+			if a := s.recovery.discounted[m.Replica]; a != nil && !a.Damaged && !f.Down(m.Node) {
+				missing[i] = &api.Member{Replica: s.self, Node: f.Node}
+			}
+		}
+		return missing
 	case CatchingUp:
 		return slices.DeleteFunc(s.voters(f), func(v *api.Member) bool {
 			a := s.recovery.answers[v.Replica]
@@ -196,9 +201,7 @@ func (s *State) unanswered(f Facts) (missing []*api.Member) {
 			spare--
 		case s.recovery.answers[v.Replica] == nil:
 			missing = append(missing, v)
-			expected = expected || !f.Down(v.Node) && !slices.Contains(s.recovery.damaged, v.Replica)
-		case s.nobodyHas(s.recovery.answers[v.Replica].FormerCommit, f):
-			missing, expected = append(missing, v), true
+			expected = expected || !f.Down(v.Node) && s.recovery.discounted[v.Replica] == nil
 		}
 	}
 	if !expected && (len(missing) <= spare || s.neverVoted(f)) {

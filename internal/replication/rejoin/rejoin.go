@@ -80,18 +80,23 @@ func Resume(self api.ReplicaID, stored []*wire.Incarnation) *State {
 	return s
 }
 
+// Disk is what a replica knows about its own disk.
+type Disk struct {
+	// Current says that it is no old copy, so that nothing is lost that the replica does not know of.
+	Current bool
+	// Damaged says that the replica knows that it has lost something.
+	Damaged bool
+	// FormerEnd is where its log ended then, if it is sure of that and of its vote.
+	FormerEnd *wire.LogEnd
+}
+
 // Start says what a replica knows when it begins to recover.
 type Start struct {
 	// Nonce is random. It tells this incarnation from any other with the same number.
 	Nonce uint64
 	// Address is where this process listens.
 	Address string
-	// Damaged says that the replica knows that it has lost something.
-	Damaged bool
-	// FormerEnd is where its log ended then, if it is sure of that and of its vote.
-	FormerEnd *wire.LogEnd
-	// FormerCommit is the last entry that it knew to be committed then.
-	FormerCommit *wire.LogEnd
+	Disk
 	// Changes are those of the group that its log holds, and that it will not apply by itself.
 	Changes Changes
 }
@@ -102,7 +107,9 @@ func (s *State) Recover(start Start) {
 		return
 	}
 	s.phase = Recovering
-	s.recovery = &recovery{Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes}}
+	s.recovery = &recovery{
+		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{}, discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},
+	}
 	s.outbid(s.vector.of(s.self))
 }
 
@@ -186,6 +193,7 @@ func (s *State) learn(i *wire.Incarnation) (news bool) {
 	case i.Number == givenUp:
 		s.phase, s.recovery = GivenUp, nil
 	case s.phase == Recovering:
+		s.recovery.Current = false
 		s.outbid(i)
 	default:
 		s.phase, s.recovery = Superseded, nil

@@ -18,7 +18,7 @@ import (
 //	start abc                   these are the voters, and each has a process that has forgotten nothing
 //	set P... [FACT...]          what processes have on disk, or hear from the catalog: see process.set
 //	down [abc]                  whose nodes seem to be down
-//	recover P [nonce=] [damaged] [former-end=]
+//	recover P [nonce=] [current] [damaged] [former-end=]
 //	ask P Q [late]              P's question reaches Q. The answer reaches P at once, or else at "deliver P"
 //	ask-node P q view=          the node of q, which has not heard of it, is asked in its place
 //	tell P Q                    Q merges P's vector
@@ -83,7 +83,7 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 	p := s.process(words[0])
 	switch d.Cmd {
 	case "recover":
-		p.start.Nonce, p.start.Damaged = number(values["nonce"]), d.HasArg("damaged")
+		p.start.Nonce, p.start.Disk = number(values["nonce"]), Disk{Current: d.HasArg("current"), Damaged: d.HasArg("damaged")}
 		if d.HasArg("former-end") {
 			end := position(values["former-end"])
 			p.start.FormerEnd = &wire.LogEnd{Term: end.Term, Index: end.Index}
@@ -103,7 +103,7 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		if number(values["view"]) >= p.ListedBy(p.Facts, absent) {
 			return "no answer"
 		}
-		p.Answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true, Damaged: true})
+		p.Answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true}, p.Last)
 	case "tell":
 		other := s.process(words[1])
 		other.Merge(p.self, p.Vector())
@@ -126,8 +126,8 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 // process returns the one of a name. A new one has the disk that a founder starts with.
 func (s *scenario) process(name string) *process {
 	if s.processes[name] == nil {
-		s.processes[name] = &process{name: name, term: 1, State: Resume(replica(name), nil), Facts: Facts{
-			Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
+		s.processes[name] = &process{name: name, term: 1, start: Start{Disk: Disk{Current: true}}, State: Resume(replica(name), nil), Facts: Facts{
+			Node: api.NodeID(replica(name)), Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
 			Down: func(node api.NodeID) bool { return strings.Contains(s.down, letter(api.ReplicaID(node))) },
 		}}
 	}
@@ -164,7 +164,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 func (p *process) answer(asker *process) *wire.RejoinAnswer {
 	p.Merge(asker.self, asker.Vector())
 	a := &wire.RejoinAnswer{
-		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Damaged: p.start.Damaged, FormerEnd: p.start.FormerEnd,
+		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.start.FormerEnd,
 		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed,
 	}
 	if contains(p.Group.Voters, p.self) {
@@ -177,12 +177,15 @@ func (p *process) deliver(at int) {
 	a := p.late[at]
 	p.late = slices.Delete(p.late, at, at+1)
 	p.Merge(a.From, a.Vector)
-	p.Answered(a)
+	p.Answered(a, p.Last)
 }
 
 // advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.
 func (p *process) advance() string {
 	term := p.Advance(p.Facts)
+	if p.Phase() == Normal {
+		p.start.Disk = Disk{Current: true}
+	}
 	line := p.name
 	if i := p.Latest(p.self); i != nil && p.Phase() != GivenUp {
 		line += fmt.Sprint("#", i.Number)

@@ -18,7 +18,7 @@ import (
 //     asks the other replicas for them, which needs no leader. Once it has them all it is as it was.
 //     So two replicas that have lost different entries mend each other.
 //   - Its state, or perhaps its vote: it is damaged until a leader has brought it up to date.
-//     If it knows where its log ended, a second damaged replica need not hold that up (package rejoin).
+//     It vouches for a replica that may have forgotten something too only if some log reaches as far as its own did (package rejoin).
 //
 // The method is from Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage", 2018.
 
@@ -31,7 +31,7 @@ const (
 
 // align makes the log go on from the state. After a crash it already does.
 func (r *replica) align() {
-	end, commit := r.knownEnd(), r.knownCommit()
+	end := r.knownEnd()
 	whole := r.log.Align(r.applied.Index, uint64(r.applied.Term))
 	_, holed := r.log.Hole()
 	alone := r.set.holdsOnlyCopy(r.shard)
@@ -48,7 +48,7 @@ func (r *replica) align() {
 	}
 	r.noteDamage("this replica has lost entries, votes or state, and gets them from the others",
 		"applied", r.applied.Index, "log_kept_through", r.log.LastIndex(), "log_ended_at", end.GetIndex())
-	r.markDamaged(end, commit)
+	r.markDamaged(end)
 	r.restoreCommit()
 	r.log.SetMeta(wire.Encode(r.meta))
 }
@@ -71,20 +71,8 @@ func (r *replica) knownEnd() *wire.LogEnd {
 	return &wire.LogEnd{Term: api.Term(term), Index: index}
 }
 
-// knownCommit returns the last entry that the log or the state shows to have been committed.
-func (r *replica) knownCommit() *wire.LogEnd {
-	index, term := r.log.Committed()
-	if index <= r.applied.Index {
-		return &wire.LogEnd{Term: r.applied.Term, Index: r.applied.Index}
-	}
-	return &wire.LogEnd{Term: api.Term(term), Index: index}
-}
-
 // markDamaged adds a loss to those that are not yet made good. The caller stores the meta.
-func (r *replica) markDamaged(end, commit *wire.LogEnd) {
-	if earlier := r.meta.FormerCommit; earlier == nil || endsBefore(earlier, commit) {
-		r.meta.FormerCommit = commit
-	}
+func (r *replica) markDamaged(end *wire.LogEnd) {
 	if earlier := r.meta.FormerEnd; r.meta.Damaged && end != nil && (earlier == nil || endsBefore(end, earlier)) {
 		end = earlier
 	}
@@ -93,7 +81,7 @@ func (r *replica) markDamaged(end, commit *wire.LogEnd) {
 
 // markWhole notes that every loss is made good. The caller stores the meta.
 func (r *replica) markWhole() {
-	r.meta.Damaged, r.meta.FormerEnd, r.meta.FormerCommit = false, nil, nil
+	r.meta.Damaged, r.meta.FormerEnd = false, nil
 }
 
 func endsBefore(a, b *wire.LogEnd) bool {

@@ -36,7 +36,7 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
 	meta.Space, meta.Founders = s.newSpace(), nil
-	r.markDamaged(r.knownEnd(), r.knownCommit())
+	r.markDamaged(r.knownEnd())
 	term, vote, _ := r.log.HardState()
 	r.log.SetMeta(wire.Encode(meta))
 	r.log.Reset(0, 0)

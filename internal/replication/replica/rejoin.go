@@ -32,24 +32,27 @@ type rejoining struct {
 // resume has a replica recover, unless it was normal earlier in this incarnation of its node.
 func (r *replica) resume() {
 	r.rejoin = rejoin.Resume(r.id, r.meta.Vector)
-	if r.meta.NormalIn != r.set.Incarnation || r.meta.Damaged {
+	if disk := r.disk(); !disk.Current || disk.Damaged || r.meta.Rejoining {
 		r.recover()
 	}
+}
+
+func (r *replica) disk() rejoin.Disk {
+	return rejoin.Disk{Current: r.meta.NormalIn == r.set.Incarnation, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd}
 }
 
 func (r *replica) recover() {
 	// The last run may have applied the entries after the commit index too, for that is not synced by itself.
 	_, _, commit := r.log.HardState()
 	r.rejoin.Recover(rejoin.Start{
-		Nonce: r.set.Lane.Rand().Uint64(), Address: r.set.Address, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd,
-		FormerCommit: r.meta.FormerCommit, Changes: r.changesAfter(max(commit, r.applied.Index)),
+		Nonce: r.set.Lane.Rand().Uint64(), Address: r.set.Address, Disk: r.disk(), Changes: r.changesAfter(max(commit, r.applied.Index)),
 	})
 	r.storeRejoin()
 }
 
 // storeRejoin logs the vector and the phase. They are then durable before any later entry or vote is.
 func (r *replica) storeRejoin() {
-	r.meta.Vector, r.meta.NormalIn = r.rejoin.Vector(), 0
+	r.meta.Vector, r.meta.Rejoining = r.rejoin.Vector(), !r.normal()
 	if r.normal() {
 		r.meta.NormalIn = r.set.Incarnation
 		r.markWhole()
@@ -61,7 +64,7 @@ func (r *replica) normal() bool { return r.rejoin.Phase() == rejoin.Normal }
 
 func (r *replica) facts() rejoin.Facts {
 	return rejoin.Facts{
-		Group: r.applied.Group, Last: r.lastEntry(), Plan: r.set.View().Shard(r.shard),
+		Node: r.set.Self, Group: r.applied.Group, Last: r.lastEntry(), Plan: r.set.View().Shard(r.shard),
 		Down: func(node api.NodeID) bool { return r.set.Peer(node).Down },
 	}
 }
@@ -94,9 +97,9 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 		r.tellVector(from, q.From)
 		return
 	}
-	changes := r.changesAfter(r.applied.Index)
+	changes, disk := r.changesAfter(r.applied.Index), r.disk()
 	answer := &wire.RejoinAnswer{
-		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd, FormerCommit: r.meta.FormerCommit,
+		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: disk.FormerEnd,
 		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since
@@ -115,14 +118,14 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 // is one of the catalog's, the node will not hear before the asker has rejoined.
 func (s *Set) answerForAbsent(from api.NodeID, shard api.ShardID, q *wire.RejoinQuery) {
 	if s.View().Version < q.PlacementVersion {
-		answer := &wire.RejoinAnswer{From: q.To, To: q.From, Vector: q.Vector, Absent: true, Damaged: true}
+		answer := &wire.RejoinAnswer{From: q.To, To: q.From, Vector: q.Vector, Absent: true, Damaged: s.LogsMissing}
 		s.Send(from, &wire.Envelope{ToShard: shard, FromShard: shard, Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}})
 	}
 }
 
 func (r *replica) rejoinAnswered(a *wire.RejoinAnswer) {
 	r.merge(a.From, a.Vector)
-	r.rejoin.Answered(a)
+	r.rejoin.Answered(a, r.lastEntry())
 	r.advanceRejoin()
 }
 
@@ -227,6 +230,9 @@ func (r *replica) giveUp(lost func(*api.Member) bool) {
 
 // vectorChanged makes sure that no majority counts both a fenced incarnation and a replica that knew it to be fenced.
 func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
+	if slices.Contains(fenced, r.id) {
+		r.meta.NormalIn = 0 // Another process has run as this replica.
+	}
 	r.storeRejoin()
 	r.publishTerm()
 	if !r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.From()) {

@@ -48,16 +48,6 @@ func (l *Log) End() (index, term uint64) {
 	return index, l.anySlot(index).term
 }
 
-// Committed returns the last entry that the log knows to be committed. If its term is lost, an earlier entry's stands for it.
-func (l *Log) Committed() (index, term uint64) {
-	end, _ := l.End()
-	index = max(l.commit, l.base)
-	for i := min(index, end); term == 0 && i > l.base; i-- {
-		term = l.anySlot(i).term
-	}
-	return index, max(term, l.baseTerm)
-}
-
 // Align makes a recovered log go on from the last entry that its state machine has applied. It reports
 // whether the log has lost nothing but entries that are applied, and those that Hole names. That ends
 // any doubt, so the owner must note a loss in the meta before its next Submit.

@@ -37,6 +37,8 @@ Only frames of the last second that are spoiled in place still look like an old 
 
 - *Half a snapshot.* One atomic ingest would have fixed Pebble's case. We store the applied position last instead, which holds for any engine that keeps a prefix.
 - *The MANIFEST* is written twice. Going back is now harmless to answers, but Pebble also deletes every later table, so one bit would cost a node all its replicas.
+  At first a MANIFEST that could not be opened counted as one without records, so a wrong owner or mode had a sound engine set aside and then deleted. Someone attacking from outside found that; our tests only ever changed contents.
+  Now any refusal by the system stops the node and changes nothing. A salvage had the same flaw with tables, which the new test showed. Only a missing file, an I/O error or bad contents are damage.
 - *A bad table.* Cutting the damaged range out in place needs no room, but destroys what may be a last copy, and leaves bad blocks that only a later compaction reads.
   We copy every space that can be read into a new engine, and set the old one aside. For 974 MiB in 32 spaces that took 3.9 and 4.4 s on a busy machine, with the files in the page cache, and 31 spaces survived.
   The node is down meanwhile. That first needed room for a second copy, so one bit stopped any node whose disk was half full. Each old table now goes as soon as all that it holds is copied.

@@ -129,6 +129,8 @@ func (r *repair) restoreManifest(name string) error {
 		better, worse = worse, better
 	}
 	switch {
+	case better.refusal != nil || worse.refusal != nil:
+		return fmt.Errorf("cannot use the data in %s: %w", r.Dir, errors.Join(better.refusal, worse.refusal))
 	case better.records == 0:
 		return fmt.Errorf("%s and its copy are %w", r.path(name), ErrCorrupt)
 	case bytes.Equal(better.bytes, worse.bytes):
@@ -143,11 +145,15 @@ type manifest struct {
 	name    string
 	bytes   []byte
 	records int // before the first that is bad
+	refusal error
 }
 
 func (r *repair) readManifest(name string) manifest {
 	m := manifest{name: name}
-	m.bytes, _ = readFile(r.FS, r.path(name)) // What cannot be read has no records.
+	var err error
+	if m.bytes, err = readFile(r.FS, r.path(name)); isRefusal(err) { // One that is missing or unreadable has no records.
+		m.refusal = err
+	}
 	for records := record.NewReader(bytes.NewReader(m.bytes), 0); ; m.records++ {
 		next, err := records.Next()
 		if err == nil {

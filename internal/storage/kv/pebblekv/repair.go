@@ -67,6 +67,12 @@ func isDamage(err error) bool {
 	return unreadable || pebble.IsCorruptionError(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
+// isRefusal reports whether the system would not let a file be used, which says nothing about what is in it.
+func isRefusal(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO
+}
+
 // A repair is one Open.
 type repair struct {
 	Config
@@ -103,7 +109,24 @@ func (r *repair) open() (*Engine, error) {
 	return e, err
 }
 
+// checkAccess keeps a salvage from leaving out, as damaged, a file that it may not open.
+func (r *repair) checkAccess() error {
+	names, err := r.FS.List(r.Dir)
+	for _, name := range names {
+		file, openErr := r.FS.Open(r.path(name))
+		if openErr == nil {
+			_ = file.Close() // Nothing was written.
+		} else if isRefusal(openErr) {
+			return openErr
+		}
+	}
+	return err
+}
+
 func (r *repair) salvage() error {
+	if err := r.checkAccess(); err != nil {
+		return err
+	}
 	r.Log.Error("the data is damaged; copying all that is sound", "dir", r.Dir)
 	fresh := r.Config
 	fresh.Dir += newSuffix
@@ -168,7 +191,9 @@ func (r *repair) copySpaces(to *Engine) error {
 				soundFrom = id
 			}
 			next, more = id+1, id < math.MaxUint64
-			if err := copySpace(from, to, id); err != nil {
+			if err := copySpace(from, to, id); isRefusal(err) {
+				return errors.Join(err, from.Close())
+			} else if err != nil {
 				r.Log.Error("the state of a replica cannot be read", "space", id, "error", err.Error())
 				to.Drop(id)
 				soundFrom = next

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,6 +113,29 @@ func TestDamageToAnySmallFileCostsNothing(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAFileThatMayNotBeReadIsNoDamage(t *testing.T) {
+	for _, pattern := range []string{"*MANIFEST-*", "MANIFEST-*", "*.sst"} {
+		t.Run(pattern, func(t *testing.T) {
+			dir := written(t)
+			if pattern == "*.sst" { // A salvage must not leave them out.
+				must(t, os.WriteFile(filepath.Join(dir, damagedFile), nil, 0o600))
+			}
+			forbidding := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if match, _ := filepath.Match(pattern, filepath.Base(op.Path)); match && op.Kind == errorfs.OpOpen {
+					return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EACCES}
+				}
+				return nil
+			}))
+			if _, err := Open(Config{FS: forbidding, Dir: dir, Log: slog.New(slog.DiscardHandler)}); !errors.Is(err, os.ErrPermission) || errors.Is(err, ErrCorrupt) {
+				t.Fatalf("got %v", err)
+			}
+			if spaces, _ := survivors(t, dir); !slices.Equal(spaces, spaceIDs) {
+				t.Errorf("only %x are left", spaces)
+			}
+		})
 	}
 }
 

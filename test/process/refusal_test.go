@@ -39,7 +39,14 @@ func TestANodeSaysWhyItCannotStart(t *testing.T) {
 	run(t, with(n, "--http", ":"+port)...).refuses(t, "--insecure")
 	run(t, with(n, "--listen", "0.0.0.0:"+port)...).refuses(t, "--insecure")
 
-	foreign := localtest.Start(t, local.Config{Nodes: 1})
+	// It outgrows its log, which could otherwise give it all its data back.
+	foreign := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return []string{"--log-retain", "1MiB"} }})
+	lone := connect(t, foreign)
+	fill(t, lone, "records", 0)
+	for id := range 300 {
+		_, err := lone.Table("records").Put(t.Context(), row{ID: id, Email: strings.Repeat("x", 8<<10)})
+		must(t, err)
+	}
 	foreign.Stop()
 	run(t, with(n, "--name", "n1", "--dir", foreign.Nodes()[0].Dir)...).refuses(t, "is from another cluster")
 
@@ -53,15 +60,27 @@ func TestANodeSaysWhyItCannotStart(t *testing.T) {
 		run(t, with(n, "--dir", dir)...).refuses(t, message)
 	}
 	only := foreign.Nodes()[0]
-	for _, part := range []string{"log", "data"} {
+	for _, parts := range [][]string{{"log"}, {"data"}, {"log", "data"}} {
 		dir := copyOf(t, only.Dir)
-		must(t, os.RemoveAll(filepath.Join(dir, "log")))
-		must(t, os.RemoveAll(filepath.Join(dir, part)))
+		for _, part := range parts {
+			must(t, os.RemoveAll(filepath.Join(dir, part)))
+		}
 		run(t, with(only, "--dir", dir)...).refuses(t, "the only replica of shard")
 	}
 
 	must(t, cluster.Restart(2))
 	awaitHealth(t, connect(t, cluster), 3)
+}
+
+func TestALoneNodeThatLosesItsDataReplaysAWholeLog(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	c := connect(t, cluster)
+	fill(t, c, "records", 20)
+	cluster.Terminate(0)
+	must(t, os.RemoveAll(filepath.Join(cluster.Nodes()[0].Dir, "data")))
+	restart(t, cluster, 0)
+	check(t, c, "records", 20)
 }
 
 // A limit on the size of files stands in for a full disk.

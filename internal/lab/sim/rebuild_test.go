@@ -100,8 +100,18 @@ func TestARebuildGoesOnAfterAShortSilence(t *testing.T) {
 	w.settle("under writes")
 }
 
-// The leader may keep twice what the follower has taken, and how much that is when the link slows depends on the seed.
 func TestARebuildThatIsTooSlowDoesNotFillTheDisk(t *testing.T) {
+	w, leader, target := rebuilding(t, 1)
+	leader.links[target.number].slow++
+	for range 12 {
+		if w.sleep(2 * time.Second); leader.storedBytes() > 2*rebuiltBytes {
+			w.fail("the leader stores %d bytes for a shard of %d", leader.storedBytes(), rebuiltBytes)
+		}
+	}
+}
+
+// The leader may keep twice what the follower has taken, and how much that is when the link slows depends on the seed.
+func TestASlowRebuildKeepsAtMostTwiceWhatItHasSent(t *testing.T) {
 	for seed := range uint64(3) {
 		w, leader, target := rebuilding(t, seed)
 		leader.links[target.number].slow++

@@ -11,7 +11,7 @@ nothing on a quiet node: its range tombstone sat in a memtable that no write cam
 | At the host's admission | It cannot tell a retry that already has a result, nor which index shards a write is bound for. |
 | By a flag in the catalog | A second late, and stale while the catalog is down. |
 | At the base leader, beside back-pressure | Taken. Replicas tell their leader in their heartbeats, and an index leader tells its sources in its fetches. The leader looks once a tick, so a write pays for a nil check and a comparison of times. |
-| Only when a majority is full | The third node would then have to refuse entries and fall behind, and its next snapshot would not fit either. We refuse if any replica that is up is full. The price is that one full node refuses the writes of all its shards, until it has room, or is drained or stopped. |
+| Only when a majority is full | The third node would then have to refuse entries and fall behind, and its next snapshot would not fit either. So at first we refused if any replica that was up was full. We have since changed our minds: see below. |
 
 The error is `overloaded`, which says that nothing was written and which clients do not retry by themselves. `unavailable` would have had them wait out their timeouts.
 Deletes go on until almost nothing is left, and drops always. Backfills pause, a full node takes no snapshot, and placement copies nothing to it.
@@ -29,6 +29,21 @@ It is 4 MiB until the disk comes within eight reserves of full, so that a hundre
 Excising always would be simpler. But it frees only the tables that hold nothing else, which for small shards is none, and it takes keys from open snapshots.
 
 A quiet node had 188 MiB of data before a drop, and none two minutes later; before, that space stayed taken. Rounds for drops are at least 10 s apart, since moves drop replicas too and each round costs a flush.
+
+**One full disk of three.** That first rule made a full node worse than a dead one: every write to a cluster of three was refused until an operator stopped the node. A connected majority should serve unaided.
+
+| Option | Verdict |
+|---|---|
+| The full node stops itself, or falls silent | The least code. But disks that fill together would all fall silent, which is where we began. |
+| The catalog moves its replicas away | Three nodes have nowhere to move them. |
+| The full follower drops what it is sent | It cannot know whether the shard needs it. When all are full, each must still take deletes. |
+| The leader pauses a full follower while a majority has room and keeps up | Taken. The leader knows every disk already. It sends the follower heartbeats and rounds but no entries, and a full leader hands over. Without such a majority the old rule holds. |
+
+"Keeps up" matters: a majority that counted a replica which is still being rebuilt could not commit a new leader's first entry, and reads would wait for that.
+The catalog's replicas are never paused, since their entries are small. A leader no longer begins a snapshot for a full node, which took no chunk but held up other replicas' turns.
+
+The price is that of a node that is down. The full replica falls behind, so a second failure can stop its shards, where before they would have served reads. Deletes do not reach it either, so it needs a larger disk, a drop or a drain.
+With disks of 1000, 1000 and 100 MiB, all 1,200 writes of 100 KB are taken, and the small node catches up unaided once its disk is enlarged (`TestTheOthersGoOnWithoutOneFullDisk`).
 
 **What is left.** If another program takes all the space and then the ballast's too, the node stops as it used to, and starts once there is room. If it takes only part, deletes may
 free nothing until a compaction fits; a drop still does. The Raft log's segments are given back only below half of the reserve. None of this was measured on disks of a realistic size.

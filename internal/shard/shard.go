@@ -117,7 +117,7 @@ type Term interface {
 	// Propose logs a command, which must not begin with a zero byte. Commands apply in the order proposed, and done,
 	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))
-	// FullDisk returns the fullest of the disks that this shard writes to, or nil if all have room.
+	// FullDisk returns the fullest of the disks that this shard cannot do without, or nil if all have room.
 	FullDisk() *wire.FullDisk
 	// Background runs job when the lane can spare the time. Until job calls
 	// finish, it counts against the lane's bound on such work.

@@ -158,26 +158,34 @@ func TestNodesStartOnDisksThatSomethingElseHasFilledAndADropFreesThem(t *testing
 	wantAllRunning(t, cluster)
 }
 
-func TestAFollowersFullDiskRefusesWritesUntilItsNodeIsStopped(t *testing.T) {
+func TestTheOthersGoOnWithoutOneFullDisk(t *testing.T) {
 	cluster := onSmallDisks(t, 1000, 1000, 100)
 	if cluster == nil {
 		return
 	}
-	c := connect(t, cluster)
-	must(t, c.Table("blobs").Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 2}))
-	leaders := awaitHealth(t, c, 3).Shards
-	if !slices.ContainsFunc(leaders[1:], func(s *api.ShardStatus) bool { return s.Leader != 3 }) {
-		t.Fatal("the small node follows nobody")
+	c, small := connect(t, cluster), cluster.Nodes()[2]
+	must(t, c.Table("blobs").Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 3}))
+	shards := awaitHealth(t, c, 3).Shards[1:]
+	if led := func(s *api.ShardStatus) bool { return s.Leader == 3 }; !slices.ContainsFunc(shards, led) || len(slices.DeleteFunc(shards, led)) == 0 {
+		t.Fatal("the small node must lead a shard, and follow another")
 	}
-	count := fillUp(t, c, "blobs", 0)
-	for id := range 300 { // These would not fit, and none of them may kill it.
-		if err := putBlob(t, c, "blobs", count+id); err != nil && !errors.Is(err, client.ErrOverloaded) {
-			t.Fatal(err)
-		}
+	count := 0
+	for ; count < 1200; count++ { // These do not fit, and none of them may kill it.
+		eventually(t, "a write", func() bool {
+			err := putBlob(t, c, "blobs", count)
+			if err != nil && !errors.Is(err, client.ErrOverloaded) {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
 	}
 	wantAllRunning(t, cluster)
-	cluster.Terminate(2)
-	eventually(t, "a write without it", func() bool { return putBlob(t, c, "blobs", count) == nil })
+
+	// With room it catches up unaided, and then makes a majority.
+	must(t, syscall.Mount("none", small.Dir, "tmpfs", syscall.MS_REMOUNT, "size=1000m"))
+	awaitHealth(t, c, 3)
+	cluster.Kill(0)
+	check(t, c, "blobs", count)
 }
 
 func TestADropGivesItsSpaceBackOnAQuietNode(t *testing.T) {

@@ -18,7 +18,7 @@ type Health interface {
 	CaughtUp(replica api.ReplicaID) bool
 	// GivenUp replicas no longer count as voters.
 	GivenUp(replica api.ReplicaID) bool
-	// WantsToLead is false of a node that is sick, or about to stop.
+	// WantsToLead is false of a node that is sick, about to stop, or left out for its full disk.
 	WantsToLead(node api.NodeID) bool
 }
 

@@ -98,19 +98,19 @@ func (t *term) GivenUp(id api.ReplicaID) bool { return t.r.rejoin.IsGivenUp(id) 
 
 func (t *term) WantsToLead(node api.NodeID) bool {
 	peer := t.r.set.Peer(node)
-	return !peer.Stopping && !peer.Sick
+	return !peer.Stopping && !peer.Sick && !t.goesOnWithout(node)
 }
 
 func (t *term) CaughtUp(id api.ReplicaID) bool {
 	f := t.follower(id)
-	return id == t.r.id || t.alive(id) && f.State == tracker.StateReplicate && f.Match > 0 && f.Match+caughtUpEntries >= t.r.applied.Index
+	return id == t.r.id || t.takesEntries(id) && f.State == tracker.StateReplicate && f.Match > 0 && f.Match+caughtUpEntries >= t.r.applied.Index
 }
 
 // move takes the next step towards what the catalog wants, if there is one.
 func (t *term) move(now time.Duration) {
 	t.seal()
 	facts := t.membership()
-	if t.r.set.stopping || t.r.set.Peer(t.r.set.Self).Sick {
+	if t.r.set.stopping || t.r.set.Peer(t.r.set.Self).Sick || t.goesOnWithout(t.r.set.Self) {
 		t.handOver(now, facts.Successor())
 	}
 	if !facts.PlanIsCurrent() || t.changing || t.r.raft.BasicStatus().LeadTransferee != 0 {

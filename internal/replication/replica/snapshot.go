@@ -25,7 +25,7 @@ func (s *Set) NeedsLog(segment uint64) (needed bool) {
 		}
 		r.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, p tracker.Progress) {
 			id := api.ReplicaID(raftID)
-			needed = needed || r.term.alive(id) && !r.term.snapshots.Keeps(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
+			needed = needed || r.term.takesEntries(id) && !r.term.snapshots.Keeps(id) && r.log.WouldForget(segment, max(p.Next, p.PendingSnapshot+1))
 		})
 	}
 	return needed
@@ -33,6 +33,10 @@ func (s *Set) NeedsLog(segment uint64) (needed bool) {
 
 func (t *term) sendSnapshot(to api.ReplicaID) {
 	r := t.r
+	if r.set.Peer(r.nodeOf(to)).Disk != api.Disk_OK {
+		t.SnapshotEnded(to, false) // It would take no chunk, and keep other replicas waiting for their turn.
+		return
+	}
 	r.commitToEngine()
 	t.snapshots.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
 }

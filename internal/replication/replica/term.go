@@ -58,6 +58,9 @@ type term struct {
 	checker   *consistency.Checker
 	jobs      []*func() // finishes the background jobs that are running
 
+	majorityHasRoom bool // as of the last tick: see diskfull.go
+
+	beganAt     time.Duration
 	heartbeatAt time.Duration
 	majorityAt  time.Duration // when a majority was last alive
 	handOverAt  time.Duration // no hand-over begins before this
@@ -68,6 +71,7 @@ type term struct {
 type follower struct {
 	tracker.Progress // as of the last tick
 	stalled          bool
+	paused           bool   // its disk is full, and it is sent no entries
 	confirmed        uint64 // the last round that it acknowledged
 	probeAt          time.Duration
 	healthyUntil     time.Duration
@@ -76,10 +80,11 @@ type follower struct {
 func (r *replica) beginTerm() {
 	invariant.Check(r.normal(), "a replica that may have forgotten something does not lead")
 	now := r.set.Lane.Now()
-	t := &term{number: r.raftTerm(), followers: map[api.ReplicaID]*follower{}, majorityAt: now, heartbeatAt: now}
+	t := &term{number: r.raftTerm(), followers: map[api.ReplicaID]*follower{}, beganAt: now, majorityAt: now, heartbeatAt: now}
 	t.env = env{r, func() bool { return r.term == t }}
 	t.snapshots = snapshot.NewSender(&r.set.snapshots, t)
 	t.checker = consistency.NewChecker(&r.set.checks, r.shard, t)
+	t.judgeDisks(now)
 	r.term = t
 	r.set.Counters.Elections.Add(1)
 }
@@ -189,7 +194,7 @@ func (t *term) follower(id api.ReplicaID) *follower {
 // that is behind a full message for each, and one that thaws answers a hundred at once.
 func (t *term) mayProbe(id api.ReplicaID) bool {
 	f, now := t.follower(id), t.Now()
-	if now < f.probeAt {
+	if now < f.probeAt || f.paused {
 		return false
 	}
 	f.probeAt = now + shard.TickInterval/2
@@ -205,6 +210,9 @@ func (t *term) prepare(m *wire.RaftMessage) bool {
 	case raftpb.MsgTimeoutNow:
 		t.lease.Renounce()
 	case raftpb.MsgApp:
+		if t.follower(m.To).paused {
+			return false
+		}
 		// Raft announces every commit at once, which doubles a write's messages.
 		now := t.r.set.Lane.Now()
 		if len(m.Entries) == 0 && !t.r.probing {
@@ -225,7 +233,7 @@ func (t *term) tick(now time.Duration) {
 		id := api.ReplicaID(raftID)
 		f := t.follower(id)
 		f.stalled = f.stalled && p.Match == f.Match
-		if id != r.id && t.alive(id) {
+		if id != r.id && t.takesEntries(id) {
 			stalled = stalled || f.stalled
 			if p.State == tracker.StateReplicate {
 				needed = min(needed, p.Match)
@@ -237,6 +245,7 @@ func (t *term) tick(now time.Duration) {
 		}
 	})
 	r.log.Release(needed)
+	t.judgeDisks(now)
 
 	if t.majority(t.alive) {
 		t.majorityAt = now

@@ -8,7 +8,7 @@ import (
 )
 
 // A write takes room on every replica of its shard, and of each index shard that it changes.
-// It is refused here, before anything is logged, if any of those that are up has a full disk.
+// It is refused here, before anything is logged, if any of those shards cannot do without a replica whose disk is full.
 
 // fullDiskTTL is how long an index shard's report of a full disk is taken to hold. It spans several fetches.
 const fullDiskTTL = 2 * time.Second

@@ -117,7 +117,7 @@ func diskProblems(status *api.StatusReply) []string {
 			full = append(full, n.Node.Name)
 		}
 	}
-	return note(nil, "Out of disk space: %s. Shards with a replica there refuse writes that add data, until there is room. "+
+	return note(nil, "Out of disk space: %s. Replicas there fall behind, and shards without a majority elsewhere refuse writes that add data. "+
 		"Delete records, drop a table or an index, enlarge the disk, or add nodes.", "node", full)
 }
 

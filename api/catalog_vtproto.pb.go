@@ -158,6 +158,7 @@ func (m *Node) CloneVT() *Node {
 	r.OldestFormat = m.OldestFormat
 	r.NewestFormat = m.NewestFormat
 	r.Incarnation = m.Incarnation
+	r.GivenUp = m.GivenUp
 	r.State = m.State
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -739,6 +740,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.GivenUp != that.GivenUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1581,6 +1585,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GivenUp {
+		i--
+		if m.GivenUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Incarnation != 0 {
 		i -= 8
@@ -2656,6 +2672,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 10
+	}
+	if m.GivenUp {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4192,6 +4211,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivenUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

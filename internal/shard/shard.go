@@ -108,12 +108,20 @@ type Replica interface {
 	// RestAfter returns how long an account's bulk work should pause, after a piece that took
 	// some time, so that other accounts' requests seldom meet one. It is zero if there are none.
 	RestAfter(account uint64, took time.Duration) time.Duration
+	// MayHaveForgotten reports whether committed commands may be missing from the log, given an earlier result of
+	// Term.CrashVector that was logged when none was. It holds once two replicas have rebooted or been given up since.
+	MayHaveForgotten(since []*wire.Incarnation) bool
 }
 
 // Term is an Env for a leader.
 type Term interface {
 	Replica
 	Number() api.Term
+	// CrashVector returns the latest incarnation of each replica. It must not be changed.
+	CrashVector() []*wire.Incarnation
+	// MajorityGivenUp reports whether an operator has given up most of the voters. They
+	// may have committed anything without the rest, and if they still run they may go on to.
+	MajorityGivenUp() bool
 	// Propose logs a command, which must not begin with a zero byte. Commands apply in the order proposed, and done,
 	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))

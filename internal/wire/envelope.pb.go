@@ -451,6 +451,7 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AskIndex
+	//	*Request_AwaitIntents
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,6 +709,15 @@ func (x *Request) GetAskIndex() bool {
 	return false
 }
 
+func (x *Request) GetAwaitIntents() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AwaitIntents); ok {
+			return x.AwaitIntents
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -794,6 +804,11 @@ type Request_AskIndex struct {
 	AskIndex bool `protobuf:"varint,46,opt,name=ask_index,json=askIndex,proto3,oneof"`
 }
 
+type Request_AwaitIntents struct {
+	// From an index shard to a source. It is answered once every attempt that has sent that shard an intent so far is decided.
+	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -833,6 +848,8 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AskIndex) isRequest_Op() {}
+
+func (*Request_AwaitIntents) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1259,7 +1276,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
 	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancelB\x06\n" +
-	"\x04body\"\xb2\t\n" +
+	"\x04body\"\xd9\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1289,7 +1306,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12\x1d\n" +
-	"\task_index\x18. \x01(\bH\x00R\baskIndexB\x04\n" +
+	"\task_index\x18. \x01(\bH\x00R\baskIndex\x12%\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntentsB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
@@ -1486,6 +1504,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AskIndex)(nil),
+		(*Request_AwaitIntents)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[4].OneofWrappers = []any{
 		(*Reply_Write)(nil),

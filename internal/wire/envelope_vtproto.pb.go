@@ -438,6 +438,15 @@ func (m *Request_AskIndex) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AwaitIntents) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AwaitIntents)(nil)
+	}
+	r := new(Request_AwaitIntents)
+	r.AwaitIntents = m.AwaitIntents
+	return r
+}
+
 func (m *Relay) CloneVT() *Relay {
 	if m == nil {
 		return (*Relay)(nil)
@@ -1630,6 +1639,23 @@ func (this *Request_AskIndex) EqualVT(thatIface isRequest_Op) bool {
 		return false
 	}
 	if this.AskIndex != that.AskIndex {
+		return false
+	}
+	return true
+}
+
+func (this *Request_AwaitIntents) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_AwaitIntents)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AwaitIntents != that.AwaitIntents {
 		return false
 	}
 	return true
@@ -3087,6 +3113,25 @@ func (m *Request_AskIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xf0
 	return len(dAtA) - i, nil
 }
+func (m *Request_AwaitIntents) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AwaitIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AwaitIntents {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xc8
+	return len(dAtA) - i, nil
+}
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4107,6 +4152,15 @@ func (m *Request_CheckReplicas) SizeVT() (n int) {
 	return n
 }
 func (m *Request_AskIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
+func (m *Request_AwaitIntents) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6273,6 +6327,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_AskIndex{AskIndex: b}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_AwaitIntents{AwaitIntents: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,9 @@ type IndexCommand struct {
 	Lost      bool        `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	Retired   bool        `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
 	// With a claim: the leader knows that its value has no entry when this is applied.
-	Vacant        bool `protobuf:"varint,15,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	Vacant bool `protobuf:"varint,15,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// The crash vector under which the shard is known to have forgotten nothing. It is never empty.
+	Vouched       []*Incarnation `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *IndexCommand) GetVacant() bool {
 	return false
 }
 
+func (x *IndexCommand) GetVouched() []*Incarnation {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each for every source.
@@ -163,6 +172,7 @@ type IndexState struct {
 	Lost          bool            `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	Retired       bool            `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
 	Changes       uint64          `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`
+	Vouched       []*Incarnation  `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +305,13 @@ func (x *IndexState) GetChanges() uint64 {
 	return 0
 }
 
+func (x *IndexState) GetVouched() []*Incarnation {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +369,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xf1\x02\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xa9\x03\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x04feed\x18\x02 \x01(\v2\x15.ledgerline.wire.FeedR\x04feed\x12/\n" +
@@ -363,7 +380,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
-	"\x06vacant\x18\x0f \x01(\bR\x06vacant\"\xa8\x04\n" +
+	"\x06vacant\x18\x0f \x01(\bR\x06vacant\x126\n" +
+	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\"\xe0\x04\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -380,7 +398,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x01(\x04R\achanges\"X\n" +
+	" \x01(\x04R\achanges\x126\n" +
+	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\"X\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x122\n" +
@@ -408,23 +427,26 @@ var file_internal_wire_indexstate_proto_goTypes = []any{
 	(*Chunk)(nil),        // 5: ledgerline.wire.Chunk
 	(*api.Table)(nil),    // 6: ledgerline.v1.Table
 	(*api.Spread)(nil),   // 7: ledgerline.v1.Spread
-	(*Position)(nil),     // 8: ledgerline.wire.Position
+	(*Incarnation)(nil),  // 8: ledgerline.wire.Incarnation
+	(*Position)(nil),     // 9: ledgerline.wire.Position
 }
 var file_internal_wire_indexstate_proto_depIdxs = []int32{
-	3, // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
-	4, // 1: ledgerline.wire.IndexCommand.intent:type_name -> ledgerline.wire.Intent
-	5, // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
-	6, // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
-	7, // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
-	2, // 5: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
-	0, // 6: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
-	7, // 7: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
-	8, // 8: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
+	4,  // 1: ledgerline.wire.IndexCommand.intent:type_name -> ledgerline.wire.Intent
+	5,  // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
+	6,  // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
+	7,  // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
+	8,  // 5: ledgerline.wire.IndexCommand.vouched:type_name -> ledgerline.wire.Incarnation
+	2,  // 6: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
+	0,  // 7: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
+	7,  // 8: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
+	8,  // 9: ledgerline.wire.IndexState.vouched:type_name -> ledgerline.wire.Incarnation
+	9,  // 10: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_indexstate_proto_init() }
@@ -433,6 +455,7 @@ func file_internal_wire_indexstate_proto_init() {
 		return
 	}
 	file_internal_wire_index_proto_init()
+	file_internal_wire_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

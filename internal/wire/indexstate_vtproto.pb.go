@@ -48,6 +48,13 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 			r.Spread = proto.Clone(rhs).(*api.Spread)
 		}
 	}
+	if rhs := m.Vouched; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Vouched = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -128,6 +135,13 @@ func (m *IndexState) CloneVT() *IndexState {
 		}
 		r.Spreads = tmpContainer
 	}
+	if rhs := m.Vouched; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Vouched = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -200,6 +214,23 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 	}
 	if this.Vacant != that.Vacant {
 		return false
+	}
+	if len(this.Vouched) != len(that.Vouched) {
+		return false
+	}
+	for i, vx := range this.Vouched {
+		vy := that.Vouched[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -347,6 +378,23 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 			}
 		}
 	}
+	if len(this.Vouched) != len(that.Vouched) {
+		return false
+	}
+	for i, vx := range this.Vouched {
+		vy := that.Vouched[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -408,6 +456,20 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Vouched) > 0 {
+		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.Vacant {
 		i--
@@ -560,6 +622,20 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Vouched) > 0 {
+		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.ChunksAhead) > 0 {
 		for iNdEx := len(m.ChunksAhead) - 1; iNdEx >= 0; iNdEx-- {
@@ -877,6 +953,12 @@ func (m *IndexCommand) SizeVT() (n int) {
 	if m.Vacant {
 		n += 2
 	}
+	if len(m.Vouched) > 0 {
+		for _, e := range m.Vouched {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -966,6 +1048,12 @@ func (m *IndexState) SizeVT() (n int) {
 		for _, e := range m.ChunksAhead {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Vouched) > 0 {
+		for _, e := range m.Vouched {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -1313,6 +1401,40 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Vacant = bool(v != 0)
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vouched = append(m.Vouched, &Incarnation{})
+			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2058,6 +2180,40 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChunksAhead = append(m.ChunksAhead, &ChunkAhead{})
 			if err := m.ChunksAhead[len(m.ChunksAhead)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vouched = append(m.Vouched, &Incarnation{})
+			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -63,7 +63,7 @@ type Stats struct {
 	Damaged, DamagedPairs                     int
 	Compared, Differences, Fives              int
 	Drops, Upgrades, TooOld                   int
-	Leased, ReadsChecked                      int
+	Leased, ReadsChecked, LastCopies          int
 	Random                                    RandomStats
 }
 
@@ -76,7 +76,7 @@ func (s *Stats) Add(t Stats) {
 		s.Damaged + t.Damaged, s.DamagedPairs + t.DamagedPairs,
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
-		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked,
+		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
 		s.Random.plus(t.Random),
 	}
 }
@@ -130,6 +130,8 @@ type world struct {
 	stalledUntil time.Duration
 	// No index shard's fetch is sent before then.
 	fetchesHeldUntil time.Duration
+	// No base shard hears before then that a claim is granted.
+	grantsHeldUntil time.Duration
 
 	stats Stats
 	err   error
@@ -268,8 +270,8 @@ func (w *world) play(calm func(*workload)) {
 	if err := checker.History(&w.history, checker.Options{Audited: w.err == nil}).Err(); err != nil {
 		w.err = errors.Join(err, w.err)
 	}
-	if w.err == nil && !w.calm && w.chance(15) {
-		w.restoreAll(load)
+	if w.err == nil && !w.calm {
+		w.maybeDisaster(load)
 	}
 }
 

@@ -193,6 +193,9 @@ func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duratio
 		e.After(held, func() { e.Call(to, req, timeout, done) })
 		return
 	}
+	if claim := req.GetIntent(); claim != nil && !claim.Mark {
+		done = e.late(done)
+	}
 	e.Replica.Call(to, req, timeout, e.checking(to, req, done))
 }
 
@@ -220,6 +223,17 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		}
 		if feed := reply.GetFeed(); feed.GetLease() {
 			w.truth.granted = append(w.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.SourceLeaseTime})
+		}
+		done(reply)
+	}
+}
+
+// late has some grants reach their callers only when grants are no longer held.
+func (e watchedEnv) late(done func(*wire.Reply)) func(*wire.Reply) {
+	return func(reply *wire.Reply) {
+		if held := e.process.grantsHeldUntil - e.process.now; held > 0 && reply.Error == nil && e.process.chance(50) {
+			e.After(held, func() { done(reply) })
+			return
 		}
 		done(reply)
 	}

@@ -150,6 +150,18 @@ func (s *State) CountGivenUp() (count uint64) {
 	return count
 }
 
+// MayHaveForgotten reports whether more replicas have begun a new incarnation since an earlier vector than the
+// rule makes up for. One old disk is caught up by the others. Two may have been all that held an entry.
+func (s *State) MayHaveForgotten(since []*wire.Incarnation, group *wire.Group) bool {
+	renewed := 0
+	for _, i := range s.vector {
+		if compare(i, vector(since).of(i.Replica)) != 0 {
+			renewed++
+		}
+	}
+	return renewed >= min(2, len(group.GetVoters()))
+}
+
 // Merge takes in another replica's vector, and returns the replicas of which it had a later incarnation.
 // The caller must forget what their earlier incarnations have said, unless that has already counted.
 func (s *State) Merge(from api.ReplicaID, theirs []*wire.Incarnation) (fenced []api.ReplicaID) {

@@ -258,6 +258,17 @@ func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
 	}
 }
 
+func (e env) MayHaveForgotten(since []*wire.Incarnation) bool {
+	return e.r.rejoin.MayHaveForgotten(since, e.r.applied.Group)
+}
+
+func (t *term) CrashVector() []*wire.Incarnation { return t.r.rejoin.Vector() }
+
+func (t *term) MajorityGivenUp() bool {
+	all := len(t.r.applied.Group.Voters)
+	return all-len(t.r.voters()) > all/2
+}
+
 // forget drops what fenced followers have said. It reports false if Raft has counted some of it towards a commit that is still to come.
 func (t *term) forget(fenced []api.ReplicaID) bool {
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })

@@ -68,6 +68,8 @@ func (l *leader) Serve(req *shard.Request) {
 		l.serve(req)
 	case *wire.Request_Fetch:
 		l.fetch(req, op.Fetch)
+	case *wire.Request_AwaitIntents:
+		l.term.Barrier(req, func() { l.awaitIntents(req) })
 	case *wire.Request_Expect:
 		l.term.Barrier(req, func() { l.expect(req, op.Expect) })
 	case *wire.Request_Repair:

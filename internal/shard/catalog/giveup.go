@@ -15,9 +15,6 @@ import (
 // The marked members then leave as any others do, and placement adds new ones.
 
 func (l *leader) giveUp(r *shard.Request, lost *wire.Lost) {
-	for _, node := range lost.Nodes {
-		l.givenUp[node] = true
-	}
 	e := l.edit()
 	markGivenUp(e, lost)
 	l.commit(e, func() { answer(r, &wire.CatalogReply{}) })
@@ -44,6 +41,11 @@ func (l *leader) heedGiveUps(e *edit) {
 }
 
 func markGivenUp(e *edit, lost *wire.Lost) {
+	for _, n := range e.from.Nodes() {
+		if slices.Contains(lost.Nodes, n.Id) && !n.GivenUp {
+			e.node(n.Id).GivenUp = true
+		}
+	}
 	for _, s := range e.from.Shards() {
 		news := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return lost.Includes(m) && !m.GivenUp })
 		left, _ := survivors(s, lost)

@@ -25,9 +25,6 @@ type leader struct {
 	// unapplied holds the outcomes that are proposed, by request id.
 	unapplied map[uint64]*wire.AlterOutcome
 
-	// givenUp holds the nodes that an operator has given up in this term. They may be replaced though a shard has no other copy.
-	givenUp map[api.NodeID]bool
-
 	roll    *roll
 	timers  timers
 	waiters []waiter
@@ -52,7 +49,7 @@ type waiter struct {
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
 		term: term, machine: m, ahead: m.view, last: &wire.LastIds{}, lastDropAt: term.Now(),
-		unapplied: map[uint64]*wire.AlterOutcome{}, givenUp: map[api.NodeID]bool{}, roll: newRoll(term), samples: map[api.BuildID]*sample{},
+		unapplied: map[uint64]*wire.AlterOutcome{}, roll: newRoll(term), samples: map[api.BuildID]*sample{},
 	}
 	if m.last != nil {
 		l.last = m.last.CloneVT()

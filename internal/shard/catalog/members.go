@@ -118,7 +118,7 @@ func (l *leader) plan() *placement.Plan {
 	var nodes []placement.Node
 	for _, n := range l.ahead.Nodes() {
 		nodes = append(nodes, placement.Node{
-			ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id), Emptying: n.State != api.Node_ACTIVE, Gone: !current(n),
+			ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id) && !n.GivenUp, Emptying: n.State != api.Node_ACTIVE, Gone: !current(n),
 			Full: l.roll.heard[n.Id].Disk.GetState() != api.Disk_OK,
 		})
 	}
@@ -148,6 +148,9 @@ func (l *leader) plan() *placement.Plan {
 func (l *leader) canPlace(replicas int) bool {
 	known, up := 0, 0
 	for _, n := range l.ahead.Nodes() {
+		if n.GivenUp {
+			continue
+		}
 		if n.State == api.Node_ACTIVE && l.roll.heard.up(n.Id) {
 			up++
 		}
@@ -172,9 +175,9 @@ func (l *leader) createShards(e *edit, t *api.Table, build api.BuildID, count ui
 		for _, node := range placed.Staying {
 			s.Members = append(s.Members, l.newMember(e, node))
 		}
-		// A group of two could not outlive the loss of either, so absent nodes make up the number.
+		// A group of two could not outlive the loss of either, so absent nodes make up the number, if they may yet return.
 		for _, n := range l.ahead.Nodes() {
-			if len(s.Members) < t.WantedReplicas() && current(n) && !slices.Contains(placed.Staying, n.Id) {
+			if len(s.Members) < t.WantedReplicas() && current(n) && !n.GivenUp && !slices.Contains(placed.Staying, n.Id) {
 				s.Members = append(s.Members, l.newMember(e, n.Id))
 			}
 		}

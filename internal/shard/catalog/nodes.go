@@ -22,6 +22,9 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		if fresh && heartbeat.Incarnation != n.Incarnation {
 			l.change(func(e *edit) { e.node(n.Id).Incarnation = heartbeat.Incarnation })
 		}
+		if fresh && n.GivenUp {
+			l.change(func(e *edit) { e.node(n.Id).GivenUp = false })
+		}
 		l.roll.contact(n.Id).version = l.machine.view.Version
 	}
 	if heartbeat.Version < l.machine.view.Version {
@@ -95,7 +98,7 @@ func (l *leader) mayReplace(old *api.Node) *api.Error {
 	}
 	for _, s := range l.ahead.Shards() {
 		held := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == old.Id && !m.GivenUp })
-		if leader, _ := l.roll.heard.leader(s); held && leader == 0 && !l.givenUp[old.Id] {
+		if leader, _ := l.roll.heard.leader(s); held && leader == 0 && !old.GivenUp {
 			return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d cannot serve without the one that node %q had; "+
 				"check that its volume is mounted, or see `ledgerline status`", s.Id, old.Name)
 		}

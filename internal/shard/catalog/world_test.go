@@ -210,6 +210,11 @@ func (t *term) Number() api.Term            { return t.number }
 func (t *term) View() *topology.View        { return t.nodes[0].view }
 func (t *term) Background(job func(func())) { job(func() {}) }
 
+// The catalog asks nothing about its own disks.
+func (t *term) CrashVector() []*wire.Incarnation          { return nil }
+func (t *term) MajorityGivenUp() bool                     { return false }
+func (t *term) MayHaveForgotten([]*wire.Incarnation) bool { return false }
+
 func (*term) FullDisk() *wire.FullDisk                { return nil }
 func (t *term) Barrier(_ *shard.Request, done func()) { t.Confirm(done) }
 

@@ -39,11 +39,12 @@ type leader struct {
 	ingest   *ingest.Ingester
 	queries  *query.Server
 	claims   *unique.Claims
+	witness  *unique.Witness
 	hotspots *hotspot.Detector
 	early    []*shard.Request
 
 	// Each of these steps is begun at most once in a term.
-	defining, validating, retiring bool
+	defining, abandoning, validating, retiring bool
 	// duplicates are the values for which validation has failed.
 	duplicates []*api.Duplicate
 }
@@ -63,6 +64,7 @@ func (l *leader) start() {
 	o := l.options
 	l.ingest = ingest.New(l.state, l.term, l.log, l, ingest.Options{MaxChangesPerSecond: o.MaxChangesPerSecond, CacheBytes: o.CacheBytes})
 	l.claims = unique.NewClaims(l.state, l.term, l.log, l.ingest)
+	l.witness = unique.NewWitness(l.state, l.term, l.log, l.ingest)
 	l.hotspots = hotspot.New(l.state, l.term, l.log, l.ingest, hotspot.Options{HotRate: o.HotRate, HotReads: o.HotReads})
 	entries := &leaderEntries{ingest: l.ingest, term: l.term, holdUntil: l.term.Now() + firstAnswersWait}
 	l.queries = query.NewLeader(l.state, l.term, entries, l.hotspots, o.forQueries())
@@ -159,10 +161,17 @@ func (l *leader) Tick() {
 		return
 	}
 	if !l.started() {
+		if l.term.MajorityGivenUp() && !l.state.Lost() {
+			l.abandon()
+			return
+		}
 		l.start()
 	}
 	l.retireIfLeaving()
 	l.ingest.Tick()
+	if l.state.Unique() {
+		l.witness.Tick()
+	}
 	l.validateIfCovered()
 	l.hotspots.Tick()
 }
@@ -192,8 +201,16 @@ func (l *leader) define() {
 	l.log.Propose(&wire.IndexCommand{Define: definition}, func(any) { l.Tick() })
 }
 
+// abandon has the index rebuilt, before the shard answers anything from what a minority has left. It needs no word from the catalog.
+func (l *leader) abandon() {
+	if !l.abandoning {
+		l.abandoning = true
+		l.log.Propose(&wire.IndexCommand{Lost: true}, func(any) { l.Tick() })
+	}
+}
+
 func (l *leader) validateIfCovered() {
-	if l.state.Validated() || l.validating || !l.state.CoversAll() {
+	if l.state.Validated() || l.validating || !l.state.CoversAll() || l.state.Unique() && l.state.InDoubt(l.term) {
 		return
 	}
 	l.validating = true

@@ -31,7 +31,8 @@ type Shard struct {
 	kind     api.Shard_Kind
 	log      []func(shard.Machine) any
 	terms    api.Term
-	leader   *term // nil between a crash and an election
+	vector   []*wire.Incarnation // stands for that of all the replicas
+	leader   *term               // nil between a crash and an election
 	follower *replica
 	reader   shard.Reader // the follower's
 	parked   []func()     // calls that wait for an election
@@ -128,6 +129,7 @@ func (sh *Shard) BackUp() (restore func()) {
 		sh.log = slices.Clip(sh.log[:entries])
 		sh.terms = terms
 		sh.follower = nil
+		sh.vector = []*wire.Incarnation{{Nonce: sh.stage.rand.Uint64()}}
 		sh.Elect()
 	}
 }
@@ -238,6 +240,10 @@ func (e *env) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
 
 func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 
+func (e *env) MayHaveForgotten(since []*wire.Incarnation) bool {
+	return !slices.EqualFunc(e.vector, since, (*wire.Incarnation).EqualVT)
+}
+
 func (e *env) View() *topology.View {
 	if e.Shard.View != nil {
 		return e.Shard.View
@@ -304,6 +310,10 @@ type term struct {
 }
 
 func (t *term) Number() api.Term { return t.number }
+
+func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
+
+func (t *term) MajorityGivenUp() bool { return false }
 
 func (t *term) tick() {
 	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {

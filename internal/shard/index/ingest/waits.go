@@ -91,11 +91,22 @@ func (in *Ingester) awaitLSN(s *source, lsn api.LSN, w *wait) {
 func (in *Ingester) CatchUp(req *shard.Request, holders []state.Holder, done func()) {
 	w := &wait{req: req, sources: len(holders), done: done}
 	for _, h := range holders {
-		s := in.sources[in.state.SourceOf(h.RecordKey())]
-		s.catchUps = append(s.catchUps, catchUp{in.term.Now(), w})
-		// Only a fetch that is sent at a later reading of the clock is known to have been sent after this call.
-		in.term.After(time.Microsecond, func() { in.fetchIfNeeded(s) })
+		in.awaitPresent(in.sources[in.state.SourceOf(h.RecordKey())], w)
 	}
+}
+
+// CatchUpWithAll calls done once the visible entries reflect all that every source has committed by now.
+func (in *Ingester) CatchUpWithAll(done func()) {
+	w := &wait{sources: len(in.sources), done: done}
+	for _, s := range in.sources {
+		in.awaitPresent(s, w)
+	}
+}
+
+func (in *Ingester) awaitPresent(s *source, w *wait) {
+	s.catchUps = append(s.catchUps, catchUp{in.term.Now(), w})
+	// Only a fetch that is sent at a later reading of the clock is known to have been sent after this call.
+	in.term.After(time.Microsecond, func() { in.fetchIfNeeded(s) })
 }
 
 // Flush calls done once all that is visible now has been applied, and so is in the log for every replica.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -18,12 +19,21 @@ import (
 //     stale the holder was, so it needs no barrier here, and a follower may do it.
 //   - No holder's record has the value, and the holders were read after a barrier.
 //     Then there was an instant during the call when nobody had it.
+//
+// A shard that is in doubt may have forgotten holders and marks, so it has only the second way.
+
+// doubtPause is how often a lookup that has found no owner looks whether the doubt has ended.
+const doubtPause = 20 * time.Millisecond
 
 func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 	afterBarrier := func() {
 		s.env.Barrier(req, func() {
 			if err := s.state.Refusal(s.env.View()); err != nil {
 				req.Fail(err)
+				return
+			}
+			if s.state.InDoubt(s.env) {
+				s.outwaitDoubt(req, p)
 				return
 			}
 			holders := s.state.Holders(p.Value)
@@ -42,8 +52,18 @@ func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 	}
 }
 
+func (s *Server) outwaitDoubt(req *shard.Request, p *schema.Plan) {
+	s.env.After(doubtPause, func() {
+		if !req.Answered() {
+			s.lookUp(req, p)
+		}
+	})
+}
+
 // answers reports whether a holder's entry can stand in for its record.
-func (s *Server) answers(h state.Holder) bool { return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) }
+func (s *Server) answers(h state.Holder) bool {
+	return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) && !s.state.InDoubt(s.env)
+}
 
 // lookUpHit leaves a miss to the leader. It returns false if it can tell at once that it has one.
 func (s *Server) lookUpHit(req *shard.Request, p *schema.Plan) bool {

@@ -3,6 +3,8 @@ package state
 import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Validated reports whether the shard's own part of the build is complete: it covers
@@ -12,6 +14,17 @@ func (s *State) Validated() bool { return s.saved.Validated }
 // Lost reports whether the shard can no longer follow a source, which has trimmed changes that it never got, or
 // disagrees with it about the past. The index must then be rebuilt.
 func (s *State) Lost() bool { return s.saved.Lost }
+
+// Incomplete reports whether the build must be replaced, because of this shard or, as the catalog says, of another.
+func (s *State) Incomplete(catalog *topology.View) bool {
+	return s.Lost() || s.Listed(catalog).GetIncomplete()
+}
+
+// Vouched returns the latest crash vector under which a unique index's shard was known to have forgotten nothing.
+func (s *State) Vouched() []*wire.Incarnation { return s.saved.Vouched }
+
+// InDoubt reports whether a unique index's shard may lack a holder, since its disks may be old copies (unique/vouch.go).
+func (s *State) InDoubt(replica shard.Replica) bool { return replica.MayHaveForgotten(s.Vouched()) }
 
 // Retired reports whether the shard has logged that it will answer no more queries.
 func (s *State) Retired() bool { return s.saved.Retired }
@@ -44,7 +57,7 @@ func (s *State) Refusal(catalog *topology.View) *api.Error {
 	switch {
 	case s.Retired() || s.Leaving(catalog):
 		return api.Errorf(api.Error_SHARD_GONE, "index %q has been dropped or replaced", s.Index.Name)
-	case s.Lost():
+	case s.Incomplete(catalog):
 		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q fell too far behind its table, or no longer agrees with it, and is being rebuilt", s.Index.Name)
 	case !s.Validated() || s.Listed(catalog).GetState() != api.Index_READY:
 		return api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built", s.Index.Name)

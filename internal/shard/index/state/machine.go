@@ -84,6 +84,8 @@ func (m *Machine) Apply(command []byte) any {
 		m.saved.Validated = true
 	case c.Lost:
 		m.saved.Lost = true
+	case len(c.Vouched) > 0:
+		m.saved.Vouched = c.CloneVT().Vouched
 	case c.Retired:
 		m.saved.Retired = true
 	default:

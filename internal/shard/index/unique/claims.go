@@ -1,5 +1,5 @@
 // Package unique is the part of a unique index's leader that keeps two records from sharing a value (P2).
-// It decides the claims that writes place before they commit, and validates a new build.
+// It decides the claims that writes place before they commit, validates a new build, and vouches for the shard after reboots.
 // (Lookups are reads that any replica may serve, so they are in package query.)
 //
 // It promises that a claim is refused as a duplicate only if the value had another owner at some instant
@@ -26,6 +26,8 @@ const undecidedPause = 5 * time.Millisecond
 type Ingest interface {
 	// CatchUp calls done once the entries reflect all that some holders' shards have committed by now.
 	CatchUp(req *shard.Request, holders []state.Holder, done func())
+	// CatchUpWithAll does the same for every source.
+	CatchUpWithAll(done func())
 	// Proposing reports whether a mutation of a value has been proposed and not yet applied.
 	Proposing(value []byte) bool
 }
@@ -33,7 +35,7 @@ type Ingest interface {
 // Claims decides the claims of one term.
 type Claims struct {
 	state  *state.State
-	env    shard.Env
+	env    shard.Replica
 	log    *state.Proposer
 	ingest Ingest
 	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
@@ -46,7 +48,7 @@ type waiter struct {
 }
 
 // NewClaims makes the Claims of a term.
-func NewClaims(s *state.State, env shard.Env, log *state.Proposer, ingest Ingest) *Claims {
+func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest Ingest) *Claims {
 	return &Claims{state: s, env: env, log: log, ingest: ingest, waiting: map[string][]*waiter{}}
 }
 
@@ -58,6 +60,9 @@ func (c *Claims) Place(req *shard.Request, source int, claim *wire.Intent) {
 		req.Fail(c.state.TooManyIntents(c.env.Rand()))
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
+	case c.state.InDoubt(c.env):
+		// The claim must not wait, for the end of the doubt may be waiting for the end of its attempt.
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the machines of unique index %q have rebooted, and it has yet to catch up with every shard of its table", c.state.Index.Name))
 	case len(c.state.Rivals(claim)) > 0:
 		// A rival may have let the value go, or may never have committed, and only its shard knows.
 		rivals := c.state.Rivals(claim)
@@ -70,13 +75,13 @@ func (c *Claims) Place(req *shard.Request, source int, claim *wire.Intent) {
 // refusesAll holds while a unique index that applications rely on cannot see every holder, or the build that it
 // replaces may still answer. The catalog alone is not enough: it may have given up on this build, or be an old copy.
 func (c *Claims) refusesAll() bool {
-	if c.state.Lost() {
+	catalog := c.env.View()
+	if c.state.Incomplete(catalog) {
 		return true
 	}
 	if !c.state.Index.Rebuild {
 		return false
 	}
-	catalog := c.env.View()
 	x := c.state.Listed(catalog)
 	// The catalog calls a unique rebuild ready only once those that it replaces are gone. A drop does not wait for that.
 	retiringAlone := x.GetState() == api.Index_RETIRING && len(topology.Replaced(catalog.Table(c.state.Table.Id), x)) == 0

@@ -1,0 +1,73 @@
+package unique
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Nobody can tell a power cut from a restore of old backups. So once two of a shard's replicas have rebooted together,
+// it may have forgotten entries and claims, although the table has the records. It is then in doubt: it grants no
+// claim, denies no lookup and trusts no entry. The doubt ends in three steps.
+//
+//  1. Every source says that the attempts which had sent this shard an intent are decided. A forgotten claim can then no longer commit.
+//  2. The shard catches up with every source, which brings it the entries of those that did.
+//  3. It logs the crash vector under which it began all that.
+//
+// While it is not in doubt, the leader logs each new vector at once. So reboots that come one at a time raise none.
+
+const (
+	// awaitTimeout outlasts an attempt that waits for a claim, or waits out a lease.
+	awaitTimeout = 5 * time.Second
+	awaitPause   = 50 * time.Millisecond
+)
+
+// Witness vouches, for one term, that the shard has forgotten nothing.
+type Witness struct {
+	state  *state.State
+	term   shard.Term
+	log    *state.Proposer
+	ingest Ingest
+	busy   bool
+}
+
+// NewWitness makes the Witness of a term.
+func NewWitness(s *state.State, term shard.Term, log *state.Proposer, ingest Ingest) *Witness {
+	return &Witness{state: s, term: term, log: log, ingest: ingest}
+}
+
+// Tick begins to vouch for the crash vector, if that has changed.
+func (w *Witness) Tick() {
+	vector := w.term.CrashVector()
+	if w.busy || len(vector) == 0 || slices.EqualFunc(vector, w.state.Vouched(), (*wire.Incarnation).EqualVT) {
+		return
+	}
+	w.busy = true
+	vouch := func() { w.log.Propose(&wire.IndexCommand{Vouched: vector}, func(any) { w.busy = false }) }
+	if !w.state.InDoubt(w.term) {
+		vouch()
+		return
+	}
+	left := len(w.state.Table.Ranges)
+	for _, source := range w.state.Table.Ranges {
+		w.awaitIntents(source.Shard, func() {
+			if left--; left == 0 {
+				w.ingest.CatchUpWithAll(vouch)
+			}
+		})
+	}
+}
+
+func (w *Witness) awaitIntents(source api.ShardID, done func()) {
+	w.term.Call(source, &wire.Request{Op: &wire.Request_AwaitIntents{AwaitIntents: true}}, awaitTimeout, func(reply *wire.Reply) {
+		if reply.Error != nil {
+			w.term.After(awaitPause, func() { w.awaitIntents(source, done) })
+			return
+		}
+		done()
+	})
+}

@@ -68,7 +68,9 @@ type hostOfATable struct {
 	view *topology.View
 }
 
-func (h *hostOfATable) View() *topology.View { return h.view }
+func (h *hostOfATable) View() *topology.View     { return h.view }
+func (h *hostOfATable) Missed(api.NodeID)        {}
+func (h *hostOfATable) Detoured(api.NodeID) bool { return false }
 
 func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
 	t.Run("on the gateway's own node", func(t *testing.T) { hangUpOnCalls(t, 1) })

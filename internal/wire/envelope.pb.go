@@ -22,6 +22,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Detour_Kind int32
+
+const (
+	Detour_FRAME Detour_Kind = 0
+	// The last node sends an answer back along the same path.
+	Detour_PROBE Detour_Kind = 1
+	// A probe for a path that is not yet known to work.
+	Detour_SEARCH Detour_Kind = 2
+	Detour_ANSWER Detour_Kind = 3
+)
+
+// Enum value maps for Detour_Kind.
+var (
+	Detour_Kind_name = map[int32]string{
+		0: "FRAME",
+		1: "PROBE",
+		2: "SEARCH",
+		3: "ANSWER",
+	}
+	Detour_Kind_value = map[string]int32{
+		"FRAME":  0,
+		"PROBE":  1,
+		"SEARCH": 2,
+		"ANSWER": 3,
+	}
+)
+
+func (x Detour_Kind) Enum() *Detour_Kind {
+	p := new(Detour_Kind)
+	*p = x
+	return p
+}
+
+func (x Detour_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Detour_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_envelope_proto_enumTypes[0].Descriptor()
+}
+
+func (Detour_Kind) Type() protoreflect.EnumType {
+	return &file_internal_wire_envelope_proto_enumTypes[0]
+}
+
+func (x Detour_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Detour_Kind.Descriptor instead.
+func (Detour_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Frame is all that one node has to say to another at one moment. Frames may
 // be concatenated, and may be lost.
 type Frame struct {
@@ -104,6 +158,7 @@ type Envelope struct {
 	//	*Envelope_Heartbeat
 	//	*Envelope_CrashVector
 	//	*Envelope_Cancel
+	//	*Envelope_Detour
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +388,15 @@ func (x *Envelope) GetCancel() bool {
 	return false
 }
 
+func (x *Envelope) GetDetour() *Detour {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Detour); ok {
+			return x.Detour
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -390,6 +454,10 @@ type Envelope_Cancel struct {
 	Cancel bool `protobuf:"varint,16,opt,name=cancel,proto3,oneof"`
 }
 
+type Envelope_Detour struct {
+	Detour *Detour `protobuf:"bytes,60,opt,name=detour,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_ReadIndex) isEnvelope_Body() {}
@@ -415,6 +483,104 @@ func (*Envelope_Heartbeat) isEnvelope_Body() {}
 func (*Envelope_CrashVector) isEnvelope_Body() {}
 
 func (*Envelope_Cancel) isEnvelope_Body() {}
+
+func (*Envelope_Detour) isEnvelope_Body() {}
+
+// Detour goes from one node to another along a path of its own choosing. It is a frame's only envelope.
+type Detour struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Detour_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.Detour_Kind" json:"kind,omitempty"`
+	// From the sender to the node that it is for, both included.
+	Path []api.NodeID `protobuf:"varint,2,rep,packed,name=path,proto3" json:"path,omitempty"`
+	// What a connection's handshake would say: the stores at the two ends, and the eras of the sender's catalog.
+	FromStore uint64   `protobuf:"fixed64,3,opt,name=from_store,json=fromStore,proto3" json:"from_store,omitempty"`
+	ToStore   uint64   `protobuf:"fixed64,4,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
+	Eras      []uint64 `protobuf:"varint,5,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	// With a search: how many more nodes it may be passed to, each to be added before the last.
+	Budget        uint32 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`
+	Frame         []byte `protobuf:"bytes,7,opt,name=frame,proto3" json:"frame,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_internal_wire_envelope_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_envelope_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Detour) GetKind() Detour_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Detour_FRAME
+}
+
+func (x *Detour) GetPath() []api.NodeID {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Detour) GetFromStore() uint64 {
+	if x != nil {
+		return x.FromStore
+	}
+	return 0
+}
+
+func (x *Detour) GetToStore() uint64 {
+	if x != nil {
+		return x.ToStore
+	}
+	return 0
+}
+
+func (x *Detour) GetEras() []uint64 {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
+}
+
+func (x *Detour) GetBudget() uint32 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *Detour) GetFrame() []byte {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
 
 // Request is anything that can be asked of a shard.
 type Request struct {
@@ -459,7 +625,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_wire_envelope_proto_msgTypes[2]
+	mi := &file_internal_wire_envelope_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +637,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_envelope_proto_msgTypes[2]
+	mi := &file_internal_wire_envelope_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +650,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetCatalogVersion() uint64 {
@@ -862,7 +1028,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_wire_envelope_proto_msgTypes[3]
+	mi := &file_internal_wire_envelope_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1040,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_envelope_proto_msgTypes[3]
+	mi := &file_internal_wire_envelope_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1053,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relay) GetQuery() *api.QueryRequest {
@@ -936,7 +1102,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_envelope_proto_msgTypes[4]
+	mi := &file_internal_wire_envelope_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1114,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_envelope_proto_msgTypes[4]
+	mi := &file_internal_wire_envelope_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1127,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_envelope_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetError() *api.Error {
@@ -1243,7 +1409,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xe5\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x98\t\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1275,8 +1441,26 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\bchecksum\x18- \x01(\v2\x19.ledgerline.wire.ChecksumH\x00R\bchecksum\x12>\n" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
-	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancelB\x06\n" +
-	"\x04body\"\xd9\t\n" +
+	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancel\x121\n" +
+	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detourB\x06\n" +
+	"\x04body\"\x8c\x02\n" +
+	"\x06Detour\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.ledgerline.wire.Detour.KindR\x04kind\x12\x1e\n" +
+	"\x04path\x18\x02 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04path\x12\x1d\n" +
+	"\n" +
+	"from_store\x18\x03 \x01(\x06R\tfromStore\x12\x19\n" +
+	"\bto_store\x18\x04 \x01(\x06R\atoStore\x12\x12\n" +
+	"\x04eras\x18\x05 \x03(\x04R\x04eras\x12\x16\n" +
+	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x14\n" +
+	"\x05frame\x18\a \x01(\fR\x05frame\"4\n" +
+	"\x04Kind\x12\t\n" +
+	"\x05FRAME\x10\x00\x12\t\n" +
+	"\x05PROBE\x10\x01\x12\n" +
+	"\n" +
+	"\x06SEARCH\x10\x02\x12\n" +
+	"\n" +
+	"\x06ANSWER\x10\x03\"\xd9\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1349,113 +1533,118 @@ func file_internal_wire_envelope_proto_rawDescGZIP() []byte {
 	return file_internal_wire_envelope_proto_rawDescData
 }
 
-var file_internal_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_envelope_proto_goTypes = []any{
-	(*Frame)(nil),                    // 0: ledgerline.wire.Frame
-	(*Envelope)(nil),                 // 1: ledgerline.wire.Envelope
-	(*Request)(nil),                  // 2: ledgerline.wire.Request
-	(*Relay)(nil),                    // 3: ledgerline.wire.Relay
-	(*Reply)(nil),                    // 4: ledgerline.wire.Reply
-	(*Leadership)(nil),               // 5: ledgerline.wire.Leadership
-	(*RaftMessage)(nil),              // 6: ledgerline.wire.RaftMessage
-	(*ReadIndex)(nil),                // 7: ledgerline.wire.ReadIndex
-	(*RejoinQuery)(nil),              // 8: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),             // 9: ledgerline.wire.RejoinAnswer
-	(*Mend)(nil),                     // 10: ledgerline.wire.Mend
-	(*SnapshotChunk)(nil),            // 11: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),              // 12: ledgerline.wire.SnapshotAck
-	(*Checksum)(nil),                 // 13: ledgerline.wire.Checksum
-	(*PeerHeartbeat)(nil),            // 14: ledgerline.wire.PeerHeartbeat
-	(*CrashVector)(nil),              // 15: ledgerline.wire.CrashVector
-	(*api.WriteRequest)(nil),         // 16: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),           // 17: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),          // 18: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil),         // 19: ledgerline.v1.QueryRequest
-	(*Read)(nil),                     // 20: ledgerline.wire.Read
-	(*Fetch)(nil),                    // 21: ledgerline.wire.Fetch
-	(*Feed)(nil),                     // 22: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 23: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 24: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 25: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 26: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 27: ledgerline.wire.CatalogRequest
-	(*Flush)(nil),                    // 28: ledgerline.wire.Flush
-	(*Expect)(nil),                   // 29: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 30: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 31: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 32: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 33: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 34: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 35: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 36: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 37: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 38: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),              // 39: ledgerline.wire.BucketReply
-	(*FlushReply)(nil),               // 40: ledgerline.wire.FlushReply
-	(*SampleReply)(nil),              // 41: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 42: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 43: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 44: ledgerline.wire.InspectReply
-	(*LogEnd)(nil),                   // 45: ledgerline.wire.LogEnd
-	(*api.CheckReplicasReply)(nil),   // 46: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 47: ledgerline.wire.ChunkReply
+	(Detour_Kind)(0),                 // 0: ledgerline.wire.Detour.Kind
+	(*Frame)(nil),                    // 1: ledgerline.wire.Frame
+	(*Envelope)(nil),                 // 2: ledgerline.wire.Envelope
+	(*Detour)(nil),                   // 3: ledgerline.wire.Detour
+	(*Request)(nil),                  // 4: ledgerline.wire.Request
+	(*Relay)(nil),                    // 5: ledgerline.wire.Relay
+	(*Reply)(nil),                    // 6: ledgerline.wire.Reply
+	(*Leadership)(nil),               // 7: ledgerline.wire.Leadership
+	(*RaftMessage)(nil),              // 8: ledgerline.wire.RaftMessage
+	(*ReadIndex)(nil),                // 9: ledgerline.wire.ReadIndex
+	(*RejoinQuery)(nil),              // 10: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),             // 11: ledgerline.wire.RejoinAnswer
+	(*Mend)(nil),                     // 12: ledgerline.wire.Mend
+	(*SnapshotChunk)(nil),            // 13: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),              // 14: ledgerline.wire.SnapshotAck
+	(*Checksum)(nil),                 // 15: ledgerline.wire.Checksum
+	(*PeerHeartbeat)(nil),            // 16: ledgerline.wire.PeerHeartbeat
+	(*CrashVector)(nil),              // 17: ledgerline.wire.CrashVector
+	(*api.WriteRequest)(nil),         // 18: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 19: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 20: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 21: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 22: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 23: ledgerline.wire.Fetch
+	(*Feed)(nil),                     // 24: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 25: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 26: ledgerline.wire.Chunk
+	(*api.Spread)(nil),               // 27: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 28: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 29: ledgerline.wire.CatalogRequest
+	(*Flush)(nil),                    // 30: ledgerline.wire.Flush
+	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 35: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),              // 41: ledgerline.wire.BucketReply
+	(*FlushReply)(nil),               // 42: ledgerline.wire.FlushReply
+	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
+	(*LogEnd)(nil),                   // 47: ledgerline.wire.LogEnd
+	(*api.CheckReplicasReply)(nil),   // 48: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 49: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
-	1,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
-	5,  // 1: ledgerline.wire.Envelope.leadership:type_name -> ledgerline.wire.Leadership
-	6,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
-	7,  // 3: ledgerline.wire.Envelope.read_index:type_name -> ledgerline.wire.ReadIndex
-	2,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
-	4,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
-	8,  // 6: ledgerline.wire.Envelope.rejoin_query:type_name -> ledgerline.wire.RejoinQuery
-	9,  // 7: ledgerline.wire.Envelope.rejoin_answer:type_name -> ledgerline.wire.RejoinAnswer
-	10, // 8: ledgerline.wire.Envelope.mend:type_name -> ledgerline.wire.Mend
-	11, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
-	12, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	13, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
-	14, // 12: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
-	15, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
-	16, // 14: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	17, // 15: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	18, // 16: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	19, // 17: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	20, // 18: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	21, // 19: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	22, // 20: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	23, // 21: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	24, // 22: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	19, // 23: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	25, // 24: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	26, // 25: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	27, // 26: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	3,  // 27: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	28, // 28: ledgerline.wire.Request.flush:type_name -> ledgerline.wire.Flush
-	29, // 29: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	30, // 30: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	31, // 31: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	32, // 32: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	19, // 33: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	33, // 34: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	34, // 35: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	35, // 36: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	36, // 37: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	37, // 38: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	38, // 39: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	22, // 40: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	39, // 41: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	40, // 42: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
-	41, // 43: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	42, // 44: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	43, // 45: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	44, // 46: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	45, // 47: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
-	46, // 48: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	47, // 49: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
+	7,  // 1: ledgerline.wire.Envelope.leadership:type_name -> ledgerline.wire.Leadership
+	8,  // 2: ledgerline.wire.Envelope.raft:type_name -> ledgerline.wire.RaftMessage
+	9,  // 3: ledgerline.wire.Envelope.read_index:type_name -> ledgerline.wire.ReadIndex
+	4,  // 4: ledgerline.wire.Envelope.request:type_name -> ledgerline.wire.Request
+	6,  // 5: ledgerline.wire.Envelope.reply:type_name -> ledgerline.wire.Reply
+	10, // 6: ledgerline.wire.Envelope.rejoin_query:type_name -> ledgerline.wire.RejoinQuery
+	11, // 7: ledgerline.wire.Envelope.rejoin_answer:type_name -> ledgerline.wire.RejoinAnswer
+	12, // 8: ledgerline.wire.Envelope.mend:type_name -> ledgerline.wire.Mend
+	13, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
+	14, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
+	15, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
+	16, // 12: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
+	17, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
+	3,  // 14: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
+	0,  // 15: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
+	18, // 16: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	19, // 17: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	20, // 18: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	21, // 19: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	22, // 20: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	23, // 21: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	24, // 22: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	25, // 23: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	26, // 24: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	21, // 25: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	27, // 26: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	28, // 27: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	29, // 28: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	5,  // 29: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	30, // 30: ledgerline.wire.Request.flush:type_name -> ledgerline.wire.Flush
+	31, // 31: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	32, // 32: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	33, // 33: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	34, // 34: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	21, // 35: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	35, // 36: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	36, // 37: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	37, // 38: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	38, // 39: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	39, // 40: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	40, // 41: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	24, // 42: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	41, // 43: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	42, // 44: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
+	43, // 45: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	44, // 46: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	45, // 47: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	46, // 48: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	47, // 49: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
+	48, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	49, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1482,8 +1671,9 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_Heartbeat)(nil),
 		(*Envelope_CrashVector)(nil),
 		(*Envelope_Cancel)(nil),
+		(*Envelope_Detour)(nil),
 	}
-	file_internal_wire_envelope_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_wire_envelope_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Get)(nil),
 		(*Request_Scan)(nil),
@@ -1506,7 +1696,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_AskIndex)(nil),
 		(*Request_AwaitIntents)(nil),
 	}
-	file_internal_wire_envelope_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
@@ -1529,13 +1719,14 @@ func file_internal_wire_envelope_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_envelope_proto_rawDesc), len(file_internal_wire_envelope_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_envelope_proto_goTypes,
 		DependencyIndexes: file_internal_wire_envelope_proto_depIdxs,
+		EnumInfos:         file_internal_wire_envelope_proto_enumTypes,
 		MessageInfos:      file_internal_wire_envelope_proto_msgTypes,
 	}.Build()
 	File_internal_wire_envelope_proto = out.File

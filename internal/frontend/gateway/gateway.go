@@ -24,6 +24,8 @@ type Host interface {
 	View() *topology.View
 	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
 	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Missed(node api.NodeID)
+	Detoured(node api.NodeID) bool
 }
 
 // Config is what a gateway is made of.
@@ -47,8 +49,10 @@ func New(cfg Config) *Gateway {
 // local is the dispatch.Local of this node.
 type local struct{ Config }
 
-func (l local) ID() api.NodeID       { return l.Node }
-func (l local) View() *topology.View { return l.Host.View() }
+func (l local) ID() api.NodeID                { return l.Node }
+func (l local) View() *topology.View          { return l.Host.View() }
+func (l local) Missed(node api.NodeID)        { l.Host.Missed(node) }
+func (l local) Detoured(node api.NodeID) bool { return l.Host.Detoured(node) }
 
 // Submit charges and counts a request as a client session would.
 func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply)) {

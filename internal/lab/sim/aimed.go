@@ -27,6 +27,8 @@ func aimOf(seed uint64) *aim {
 	switch seed % 25 {
 	case 13: // Any two of three machines share every shard.
 		return aimAt(3, (*workload).damageTwoLogs, (*workload).damageDisk, (*workload).damageTwoLogs)
+	case 16: // These are the seeds of brokenLinks, which chooses its own losses.
+		return aimAt(3 + int(seed/25%4))
 	case 19:
 		rare := []*aim{
 			aimAt(3, (*workload).damageLog, (*workload).loseBesideRestarts),

@@ -242,8 +242,9 @@ func (c *client) cutFrom(node api.NodeID) bool {
 // clientsCluster is the router.Cluster of a client. A frozen node passes for Up, so that calls find it slow.
 type clientsCluster struct{ *client }
 
-func (c clientsCluster) View() *topology.View { return c.view }
-func (clientsCluster) RefreshView()           {}
+func (c clientsCluster) View() *topology.View    { return c.view }
+func (clientsCluster) RefreshView()              {}
+func (clientsCluster) Via(api.NodeID) api.NodeID { return 0 }
 
 func (c clientsCluster) Health(node api.NodeID) router.Health {
 	if c.processOf(node) == nil || c.cutFrom(node) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -13,7 +12,10 @@ import (
 
 // calmPlots go by the seed's last two digits. Each has a single fault that lasts
 // long, and so can demand that the cluster serves meanwhile.
-var calmPlots = map[uint64]func(*workload){7: (*workload).outage, 8: (*workload).brokenLink, 58: (*workload).brokenLink}
+var calmPlots = map[uint64]func(*workload){
+	7: (*workload).outage, 8: (*workload).brokenLink, 58: (*workload).brokenLink,
+	16: (*workload).brokenLinks, 41: (*workload).brokenLinks, 66: (*workload).brokenLinks, 91: (*workload).brokenLinks,
+}
 
 // leasesOver is longer than a base shard waits for a silent index shard.
 const leasesOver = 4 * time.Second
@@ -77,10 +79,14 @@ func (l *workload) brokenLink() {
 	l.sleep(2 * time.Second)
 	l.settle("before the cut")
 	l.stats.Faults++
-	l.cut("the link from "+a.String()+" to "+b.String()+" is cut", length, func(from, to *machine) bool { return from == a && to == b || both && from == b && to == a })
+	l.during(length, l.breakLinks(func(from, to *machine) bool { return from == a && to == b || both && from == b && to == a }))
 	end := l.now + length
 	l.sleep(leasesOver)
+	l.mustServe(end, "one link was cut")
+}
 
+// mustServe makes calls of every kind until some time, and fails the schedule unless each is answered.
+func (l *workload) mustServe(end time.Duration, while string) {
 	c := l.newClient("patient")
 	c.timeout = leasesOver
 	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
@@ -97,20 +103,17 @@ func (l *workload) brokenLink() {
 		if !l.await("a call", func() bool { return last != nil }) {
 			return
 		}
-		// Pushes are not forwarded, and a short change log may not last from one fetch to the next.
+		// A short change log may not outlast the search for a detour.
 		if fellOff := l.maxLogBytes != 0 && last.Failure == history.IndexNotReady; !last.Answered() && !fellOff {
-			l.fail("a %s failed while one link was cut: %s", last.Kind, last.Message)
+			l.fail("a %s failed while %s: %s", last.Kind, while, last.Message)
 		}
 	}
 }
 
 // withoutSilenced takes from a frame what is to or from the shard that is down.
-func (w *world) withoutSilenced(data []byte) []byte {
-	if w.silenced == 0 {
+func (m *machine) withoutSilenced(data []byte) []byte {
+	if m.silenced == 0 {
 		return data
 	}
-	var frame wire.Frame
-	wire.MustDecode(&frame, data)
-	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool { return e.ToShard == w.silenced || e.FromShard == w.silenced })
-	return wire.Encode(&frame)
+	return m.without(data, func(e *wire.Envelope) bool { return e.ToShard == m.silenced || e.FromShard == m.silenced })
 }

@@ -228,7 +228,7 @@ func (m *machine) crash(power bool) {
 		m.othersMayBeOld = m.othersMayBeOld || m != m.suspect || replacement
 	}
 	for _, other := range m.machines {
-		if q, l := other.process, &m.links[other.number]; q != nil && !power && l.cut == 0 {
+		if q, l := other.process, &m.links[other.number]; q != nil && !power && !l.down() {
 			q.later(max(l.busyUntil-m.now, m.latency()), func() { q.host.Disconnected(p.node) })
 		}
 	}

@@ -13,8 +13,9 @@ import (
 // link carries frames one way between two machines. As the real transport
 // does, it keeps their order and may lose any of them.
 type link struct {
-	// Faults overlap, so each counts how many hold.
-	cut, noisy, slow int
+	// Faults overlap, so each counts how many hold. A detour gets round a link that is
+	// broken. It does not get round one that is cut, so that a trap can part any two machines.
+	cut, broken, noisy, slow int
 	// A frame is lost if this rises while it is on its way.
 	resets int
 	// unansweredSince is 0 while frames get through and back.
@@ -22,6 +23,8 @@ type link struct {
 	// busyUntil is when the last frame arrives. A stall pushes it out.
 	busyUntil time.Duration
 }
+
+func (l *link) down() bool { return l.cut > 0 || l.broken > 0 }
 
 func (w *world) latency() time.Duration {
 	return 20*time.Microsecond + w.upTo(w.networkDelay)
@@ -51,7 +54,7 @@ func (p *process) Send(node api.NodeID, frame []byte) {
 	l := &p.machine.links[to.number]
 	p.awaitAnswer(l, to, node)
 	switch q := to.process; {
-	case l.cut > 0, l.noisy > 0 && p.chance(20), to.dark:
+	case l.down(), p.detoursRoundCut(frame), l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
 		p.dial(to)
 		p.later(p.latency(), func() { p.host.Disconnected(node) })
@@ -71,10 +74,41 @@ func (p *process) Send(node api.NodeID, frame []byte) {
 	}
 }
 
+// detoursRoundCut reports whether a frame is a detour between two machines that are cut apart.
+func (p *process) detoursRoundCut(data []byte) bool {
+	var frame wire.Frame
+	if !slices.ContainsFunc(p.machines, (*machine).hasCut) || frame.UnmarshalVTUnsafe(data) != nil || len(frame.Envelopes) != 1 {
+		return false
+	}
+	path := frame.Envelopes[0].GetDetour().GetPath()
+	if path == nil {
+		return false
+	}
+	from, to := p.homes[path[0]], p.homes[path[len(path)-1]]
+	return from != nil && to != nil && from.links[to.number].cut > 0
+}
+
+func (m *machine) hasCut() bool {
+	return slices.ContainsFunc(m.links[:], func(l link) bool { return l.cut > 0 })
+}
+
+// without takes some envelopes from a frame, or from the one that it carries to a machine by a detour.
+func (m *machine) without(data []byte, lost func(*wire.Envelope) bool) []byte {
+	var frame wire.Frame
+	wire.MustDecode(&frame, data)
+	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
+		if d := e.GetDetour(); d != nil && d.Path[len(d.Path)-1] == m.disk.node {
+			d.Frame = m.without(d.Frame, lost)
+		}
+		return lost(e)
+	})
+	return wire.Encode(&frame)
+}
+
 func (p *process) awaitAnswer(l *link, to *machine, node api.NodeID) {
 	frozen := to.process != nil && to.process.thawAt > p.now
 	switch {
-	case l.cut == 0 && to.links[p.machine.number].cut == 0 && !to.dark && !frozen:
+	case !l.down() && !to.links[p.machine.number].down() && !to.dark && !frozen:
 		l.unansweredSince = 0
 	case l.unansweredSince == 0:
 		l.unansweredSince = p.now
@@ -90,7 +124,7 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 		delay += p.upTo(300 * time.Millisecond)
 	}
 	l.busyUntil = max(l.busyUntil, p.now+delay)
-	frame, resets := p.withoutSilenced(bytes.Clone(frame)), l.resets
+	frame, resets := to.machine.withoutSilenced(bytes.Clone(frame)), l.resets
 	to.later(l.busyUntil-p.now, func() {
 		if l.resets == resets {
 			to.receive(p.node, to.machine.withoutNews(frame))

@@ -292,13 +292,10 @@ func (m *machine) withoutNews(data []byte) []byte {
 	if m.stranded == 0 {
 		return data
 	}
-	var frame wire.Frame
-	wire.MustDecode(&frame, data)
-	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
+	return m.without(data, func(e *wire.Envelope) bool {
 		news := e.GetRequest().GetCatalog() != nil || e.GetReply().GetCatalog() != nil
 		return e.ToShard == 0 && news || e.ToShard == m.stranded && e.GetRaft() != nil
 	})
-	return wire.Encode(&frame)
 }
 
 // visitor is a client beside one machine, which finds its shards by name as the real one does.

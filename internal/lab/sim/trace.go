@@ -37,6 +37,9 @@ func (p *process) tellFrame(from api.NodeID, data []byte) {
 	var frame wire.Frame
 	wire.MustDecode(&frame, data)
 	for _, e := range frame.Envelopes {
+		if d := e.GetDetour(); d != nil && d.Path[len(d.Path)-1] == p.node {
+			p.tellFrame(d.Path[0], d.Frame)
+		}
 		if e.ToShard == p.trace.Shard || e.FromShard == p.trace.Shard {
 			p.tell(fmt.Sprintf("  node %d -> %d: %v", from, p.node, e))
 		}

@@ -246,6 +246,9 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 		return k.submit(t.Hop()), nil
 	}
 	link := k.owner.link(t.Hop())
+	if local := k.owner.config.Local; local != nil && link.suspect.Load() {
+		local.Missed(t.Hop())
+	}
 	k.stripe.flushLater(link)
 	return link.send(&k.request, k.events)
 }

@@ -14,6 +14,9 @@ type Local interface {
 	View() *topology.View
 	// Submit keeps the request, and calls respond once. It must not block, and nor does respond.
 	Submit(req *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply))
+	// Missed has the node look for a detour to another, and Detoured reports whether it has one.
+	Missed(node api.NodeID)
+	Detoured(node api.NodeID) bool
 }
 
 func (d *Dispatcher) isLocal(node api.NodeID) bool {

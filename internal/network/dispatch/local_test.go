@@ -22,6 +22,9 @@ type forwardingNode struct {
 func (n *forwardingNode) ID() api.NodeID       { return 1 }
 func (n *forwardingNode) View() *topology.View { return n.view }
 
+func (n *forwardingNode) Missed(api.NodeID)        {}
+func (n *forwardingNode) Detoured(api.NodeID) bool { return false }
+
 func (n *forwardingNode) Submit(req *api.NativeRequest, _ func() bool, respond func(*api.NativeReply)) {
 	if req.NextHop == 0 {
 		respond(&api.NativeReply{Error: &api.Error{Code: api.Error_NOT_LEADER, Leader: 2}})

@@ -140,4 +140,12 @@ func (c cluster) Health(node api.NodeID) router.Health {
 	return router.Up
 }
 
+// Via lets a gateway use its own node's detours.
+func (c cluster) Via(node api.NodeID) api.NodeID {
+	if local := c.config.Local; local != nil && local.Detoured(node) && c.Health(node) == router.Suspect {
+		return local.ID()
+	}
+	return 0
+}
+
 func (c cluster) RefreshView() { c.refreshSoon() }

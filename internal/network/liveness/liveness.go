@@ -20,8 +20,7 @@ const (
 	// A longer gap between ticks is a pause of this node.
 	pauseAfter = Interval
 	// A peer that shares no shard with this node is sent heartbeats for this long after it asked.
-	wantedFor    = 3 * time.Second
-	maxLinksWait = 10 * time.Second
+	wantedFor = 3 * time.Second
 )
 
 // Peer is what is known of a node. The zero Peer is one that is not watched,
@@ -64,10 +63,9 @@ type Monitor struct {
 	disk     disk
 	sickness sickness
 
-	space           api.Disk_State
-	awaitLinksUntil time.Duration
-	behindUntil     time.Duration
-	fast, saidFast  bool
+	space          api.Disk_State
+	behindUntil    time.Duration
+	fast, saidFast bool
 	// Between two heartbeats of a peer that was sending fast heartbeats.
 	longestGap, longestGapAt time.Duration
 }
@@ -117,7 +115,6 @@ func (m *Monitor) Tick(now time.Duration) {
 			m.setDown(p, true, now)
 		}
 	}
-	m.awaitLinks(now)
 	m.judgeSelf(now)
 	due := now-m.sentAt >= Interval*3/4
 	if due || m.fast || m.saidFast {
@@ -176,17 +173,12 @@ func (m *Monitor) CutOff() bool {
 	return len(m.peers) > 0 && !slices.ContainsFunc(m.peers, func(p *watched) bool { return !p.Down })
 }
 
-// awaitLinks keeps leadership from coming back to a node that was cut off, until it reaches all its peers again. Its links
-// heal one by one, and as a leader it would hold up the calls of those that have not. Some peer may be dead, so the wait has an end.
-func (m *Monitor) awaitLinks(now time.Duration) {
-	switch {
-	case m.CutOff():
-		m.awaitLinksUntil = now + maxLinksWait
-	case now >= m.awaitLinksUntil:
-	case slices.ContainsFunc(m.peers, func(p *watched) bool { return p.Down }):
-		m.NoteBacklog(now)
-	default:
-		m.awaitLinksUntil = 0
+// Peers yields the nodes that are watched, in order, and whether each is up.
+func (m *Monitor) Peers(yield func(node api.NodeID, up bool) bool) {
+	for _, p := range m.peers {
+		if !yield(p.node, !p.Down) {
+			return
+		}
 	}
 }
 

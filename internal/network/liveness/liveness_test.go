@@ -92,24 +92,3 @@ func TestANodeThatCannotSyncFallsSilent(t *testing.T) {
 		t.Error("it still sends heartbeats")
 	}
 }
-
-func TestANodeThatWasCutOffWantsNoLeadershipUntilItsLinksAreBack(t *testing.T) {
-	hearing := &wire.PeerHeartbeat{Run: 20, Hearing: true}
-	for _, secondReturns := range []bool{true, false} {
-		n := newNode()
-		n.live(time.Second, nil)
-		n.live(maxLinksWait/2, hearing)
-		if n.now >= n.behindUntil {
-			t.Fatal("it wants to lead with one link of two")
-		}
-		if secondReturns {
-			n.Heard(3, hearing, n.now)
-		} else {
-			n.live(maxLinksWait/2, hearing)
-		}
-		n.live(time.Second, hearing)
-		if n.now < n.behindUntil {
-			t.Errorf("it still waits, whether the second peer returns (%v) or not", secondReturns)
-		}
-	}
-}

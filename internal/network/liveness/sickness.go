@@ -55,13 +55,15 @@ var margins = levels{roundTrip: 3_000, syncTime: 10_000, wakeUpDelay: 2_000, ret
 // usual follows one sign from window to window. It starts afresh after a window in which that was unknown.
 type usual struct{ latest, mean, windows int64 }
 
-func (u *usual) add(latest int64) {
-	if latest == 0 {
+// add keeps a slow spell out of the mean, where it would hide a peer's for long after it had ended.
+func (u *usual) add(latest int64, slow bool) {
+	switch u.latest = latest; {
+	case latest == 0:
 		*u = usual{}
-		return
+	case !slow:
+		u.windows = min(u.windows+1, usualWindows)
+		u.mean += (latest - u.mean) / u.windows
 	}
-	u.latest, u.windows = latest, min(u.windows+1, usualWindows)
-	u.mean += (latest - u.mean) / u.windows
 }
 
 // average gathers the times of one window. No one time counts for more than the window.
@@ -172,7 +174,7 @@ func (m *Monitor) judgeSelf(now time.Duration) {
 	}
 	slowWindow := false
 	for sign, level := range own {
-		s.usual[sign].add(level)
+		s.usual[sign].add(level, s.slow)
 		usual := lowerMedian(theirs[sign])
 		slowWindow = slowWindow || usual > 0 && level > slowFactor*usual+margins[sign]
 	}
@@ -186,7 +188,8 @@ func (s *sickness) note(slowWindow, mayAct bool, now time.Duration) {
 	}
 	s.slow = mayAct && bits.OnesCount8(s.history) >= slowWindows
 	if !s.slow {
-		s.sick = s.sick && now-s.lastSlowAt < s.rest
+		// A rest ends when a peer turns slow. That one must have somebody to hand over to.
+		s.sick = s.sick && mayAct && now-s.lastSlowAt < s.rest
 		return
 	}
 	if !s.sick {

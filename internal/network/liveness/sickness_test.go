@@ -171,3 +171,16 @@ func TestANodeThatCanTimeNoTripMakesNoPeerLookSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestARestEndsWhenAPeerTurnsSlow(t *testing.T) {
+	w := newWard(3)
+	w.run(time.Second)
+	for turn := range 12 {
+		p := w.nodes[turn%3]
+		p.sync = 50 * time.Millisecond
+		w.run(1500 * time.Millisecond)
+		w.expect(t, Interval, p.id)
+		p.sync = time.Millisecond
+		w.run(2 * time.Second)
+	}
+}

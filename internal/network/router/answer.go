@@ -182,11 +182,11 @@ func (r *Router) redirected(c *Call, try Try, a Answer) {
 	}
 	// A follower that is slow to notice a failover must not talk us back to the lost node.
 	cacheFails := rt.leader == 0 || r.cluster.Health(rt.leader) >= Suspect
-	news := hint != rt.leader && (cacheFails || r.cluster.Health(hint) < Suspect)
+	news := hint != rt.leader && (cacheFails || r.reach(hint) < Suspect)
 	if news {
 		rt.leader = hint
 	}
-	if hint == rt.leader && a.Via == 0 {
+	if r.policy.Bypass && hint == rt.leader && a.Via == 0 {
 		news = r.considerBypass(c, a.Node) || news
 	}
 	if news {

@@ -188,10 +188,11 @@ func (r *Router) sendToFollowers(c *Call, n int) {
 		sent := 0
 		for i := 0; i < len(members) && sent < n; i++ {
 			node := members[(after+1+i)%len(members)].Node
-			if node == c.route.leader || c.find(node, 0) >= 0 || (r.cluster.Health(node) >= Suspect) != suspects {
+			via := r.cluster.Via(node)
+			if node == c.route.leader || c.find(node, via) >= 0 || (via == 0 && r.cluster.Health(node) >= Suspect) != suspects {
 				continue
 			}
-			if r.send(c, Try{Node: node}) == nil {
+			if r.send(c, Try{Node: node, Via: via}) == nil {
 				sent++
 			}
 		}

@@ -11,9 +11,9 @@ import (
 // same way. The node in the middle decides nothing, and is only a stretch of network that may lose or delay it.
 // There are two reasons to forward.
 //
-// To bypass a broken link. A network can fail between two nodes alone, and a leader that still reaches a follower
-// goes on leading, though some caller cannot reach it. Moving it would only trade that caller for another.
-// So the caller goes by way of the replica that names the leader. journal/detours.md has the numbers.
+// To bypass a broken link. A leader goes on leading though some client cannot reach it, and moving it would only trade
+// that client for another. So the client goes by way of the replica that names the leader, or a gateway by way of its
+// own node, if that has a detour. journal/detours.md has the numbers.
 //
 // To share frames. Every index shard refreshes every source. In a large cluster each such pair is a pair of nodes, and the
 // frames cost more than the work. So a routine call goes through a batching proxy, one for each group of nodes, which
@@ -51,8 +51,8 @@ type bypass struct {
 
 // via returns the node by which another is reached, or 0 if that is done directly.
 func (r *Router) via(node api.NodeID) api.NodeID {
-	if len(r.bypasses) == 0 {
-		return 0
+	if via := r.cluster.Via(node); via != 0 || len(r.bypasses) == 0 {
+		return via
 	}
 	b := r.bypasses[node]
 	if b.via == 0 || r.now >= b.until || r.cluster.Health(b.via) >= Suspect {

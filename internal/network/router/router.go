@@ -54,6 +54,8 @@ const (
 type Cluster interface {
 	View() *topology.View
 	Health(node api.NodeID) Health
+	// Via returns a node that is known to reach one which the driver does not, or 0.
+	Via(node api.NodeID) api.NodeID
 	// RefreshView says that the view may be behind the catalog. It must not wait.
 	RefreshView()
 }
@@ -69,13 +71,15 @@ type Policy struct {
 	SlowAfter, SlowProbeInterval time.Duration
 	// ProbeLive does that even if the leader's node is Up, since it may be cut off from its followers.
 	ProbeLive bool
+	// Bypass reaches a leader that does not answer by way of a replica that names it. Nodes have detours instead.
+	Bypass bool
 	// ProxyAbove is the size of cluster above which routine calls go through batching proxies.
 	ProxyAbove int
 }
 
 // ClientPolicy is for an application's requests, over connections that report what they lose.
 var ClientPolicy = Policy{
-	Persistent: true, ProbeLive: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
+	Persistent: true, ProbeLive: true, Bypass: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
 	ProxyAbove: math.MaxInt,
 }
 

@@ -16,10 +16,11 @@ const shard = 7
 // driver calls a shard on nodes 1 to 3, of which 1 should lead, by the client's policy.
 type driver struct {
 	*Router
-	t      *testing.T
-	now    time.Duration
-	view   *topology.View
-	health map[api.NodeID]Health
+	t       *testing.T
+	now     time.Duration
+	view    *topology.View
+	health  map[api.NodeID]Health
+	detours map[api.NodeID]api.NodeID
 	// sent holds the tries that the test has not yet taken, and wakings counts the ticks.
 	sent    []sent
 	wakings int
@@ -44,9 +45,10 @@ func newDriver(t *testing.T) *driver {
 	return d
 }
 
-func (d *driver) View() *topology.View          { return d.view }
-func (d *driver) Health(node api.NodeID) Health { return d.health[node] }
-func (d *driver) RefreshView()                  {}
+func (d *driver) View() *topology.View           { return d.view }
+func (d *driver) Health(node api.NodeID) Health  { return d.health[node] }
+func (d *driver) Via(node api.NodeID) api.NodeID { return d.detours[node] }
+func (d *driver) RefreshView()                   {}
 
 func (r *request) Withdraw(Try)        {}
 func (r *request) Done(err *api.Error) { r.done, r.err = true, err }
@@ -253,5 +255,27 @@ func TestAWriteIsNotRefusedForAMarkThatTurnsOutNeedless(t *testing.T) {
 				t.Errorf("refused %s: ended with %v, or went on with %v", name, r.err, next)
 			}
 		}
+	}
+}
+
+func TestAShardWithNoReplicaInReachIsFoundByTheDriversDetours(t *testing.T) {
+	const own = 9
+	d := newDriver(t)
+	d.health = map[api.NodeID]Health{1: Suspect, 2: Suspect, 3: Suspect}
+	r := d.start(Call{})
+	d.expect(1, 2, 3)
+	d.detours = map[api.NodeID]api.NodeID{2: own, 3: own} // Node 1 is dead.
+	d.tick()
+	tries := d.expect(own, own)
+	if d.answer(tries[0], notLeader(3)); r.done {
+		t.Fatal("a follower has ended the call")
+	}
+	if d.answer(tries[1], nil); !r.done || r.err != nil {
+		t.Fatalf("the call has not succeeded: %v", r.err)
+	}
+	d.take()
+	d.start(Call{})
+	if first := d.take()[0]; first.Node != 3 || first.Via != own {
+		t.Errorf("the next call goes to %+v", first.Try)
 	}
 }

@@ -29,6 +29,8 @@ type Node interface {
 	View() *topology.View
 	Peer(node api.NodeID) liveness.Peer
 	Send(node api.NodeID, e *wire.Envelope)
+	// Missed says that a node which is not watched is slow to answer, and may be out of reach.
+	Missed(node api.NodeID)
 }
 
 // Caller holds one lane's open calls. Those who make them bound how many there are.
@@ -134,6 +136,11 @@ func (c *call) Send(t router.Try) (uint64, *api.Error) {
 		c.stopChecking()
 	}
 	c.sent = true
+	for _, out := range c.Tries() {
+		if node := c.caller.node; !node.Peer(out.Hop()).Watched {
+			node.Missed(out.Hop())
+		}
+	}
 	e := c.envelope
 	if t.Via != 0 {
 		e = withNextHop(e, t.Node, t.Batch)
@@ -171,6 +178,9 @@ func (c cluster) Health(node api.NodeID) router.Health {
 	}
 	return router.Unwatched
 }
+
+// Via returns 0, since the node's links take their detours by themselves.
+func (cluster) Via(api.NodeID) api.NodeID { return 0 }
 
 // RefreshView does nothing, since the node's agent keeps the view current.
 func (cluster) RefreshView() {}

@@ -15,18 +15,19 @@ import (
 const (
 	shard = 7
 	// These are the router's.
-	resendAfter, bypassAfter, batchedWithin, linkInterval = 700 * time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond, 10 * time.Second
+	resendAfter, batchedWithin, linkInterval = 700 * time.Millisecond, 400 * time.Millisecond, 10 * time.Second
 )
 
 // caller is a node that calls a shard on nodes 1 to 3, of which 1 should lead.
 type caller struct {
 	*Caller
-	t     *testing.T
-	now   time.Duration
-	view  *topology.View
-	peers map[api.NodeID]liveness.Peer
-	asked []api.NodeID
-	id    uint64 // of the last call
+	t      *testing.T
+	now    time.Duration
+	view   *topology.View
+	peers  map[api.NodeID]liveness.Peer
+	asked  []api.NodeID
+	missed []api.NodeID
+	id     uint64 // of the last call
 	// last is the last envelope sent, and forwarded the last that had a next hop.
 	last, forwarded *wire.Envelope
 	replies         []*wire.Reply
@@ -45,6 +46,8 @@ func (c *caller) Now() time.Duration                 { return c.now }
 func (c *caller) Wall() time.Time                    { return time.Time{} }
 func (c *caller) View() *topology.View               { return c.view }
 func (c *caller) Peer(node api.NodeID) liveness.Peer { return c.peers[node] }
+
+func (c *caller) Missed(node api.NodeID) { c.missed = append(c.missed, node) }
 
 func (c *caller) Send(node api.NodeID, e *wire.Envelope) {
 	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
@@ -133,6 +136,16 @@ func TestOthersAreAskedOnlyIfTheSilentNodesHealthIsUnknown(t *testing.T) {
 	c.tickAt(2 * slowAfter)
 	c.hasAsked()
 	c.tickAt(resendAfter)
+	c.hasAsked(1)
+}
+
+func TestASilentStrangerIsMissedAndAskedAgainOnceADetourIsFound(t *testing.T) {
+	c := newCaller(t)
+	if c.tickAt(slowAfter); !slices.Contains(c.missed, 1) {
+		t.Fatalf("missed %v", c.missed)
+	}
+	c.hasAsked(2, 3)
+	c.HealthChanged(1)
 	c.hasAsked(1)
 }
 

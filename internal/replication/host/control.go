@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/detour"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -27,6 +28,7 @@ type control struct {
 	*endpoint
 	agent     shard.Agent
 	monitor   *liveness.Monitor
+	finder    *detour.Finder
 	forwarder shardrpc.Forwarder
 	logs      *raftlog.Writer
 	log       *raftlog.Log
@@ -91,6 +93,7 @@ func (c *control) storeMeta(done func()) {
 func (c *control) start() {
 	cfg := &c.host.cfg
 	c.monitor = liveness.New(events{c}, cfg.Node, cfg.Run, cfg.Silence, c.Now())
+	c.finder = detour.NewFinder(c.host.links, c.monitor, c.Rand(), c.detourChanged)
 	c.SetView(cfg.View)
 	c.ViewSaved(cfg.View)
 	c.agent = cfg.Agent(c)
@@ -102,6 +105,7 @@ func (c *control) start() {
 	}
 	c.lane.Every(shard.TickInterval, func() {
 		c.tickMonitor()
+		c.finder.Tick(c.Now())
 		c.caller.Tick()
 		c.forwarder.Flush(c)
 		c.agent.Tick()
@@ -122,7 +126,8 @@ func (c *control) tickMonitor() {
 	work := stats.Commands + stats.Rounds + stats.LeasedReads
 	fast := work-c.work >= busyWork && stats.LaneDelay < keepingUp
 	c.work = work
-	if stats.LaneDelay >= c.host.cfg.ShedAfter {
+	// A node that needs a detour would make a slow leader, so it too asks for no leadership back.
+	if stats.LaneDelay >= c.host.cfg.ShedAfter || c.host.links.AnyDetoured() {
 		c.monitor.NoteBacklog(c.Now())
 	}
 	c.monitor.SetFast(fast)
@@ -153,6 +158,18 @@ func (c *control) publishSickness() {
 		c.Log().Warn("this node is far slower than its peers, and hands its leaderships over")
 	default:
 		c.Log().Info("this node is as quick as its peers again, and takes its leaderships back")
+	}
+}
+
+// detourChanged has the calls that were sent to a node by the old way sent again.
+func (c *control) detourChanged(node api.NodeID, path []api.NodeID) {
+	if path == nil {
+		c.Log().Info("a detour is no longer used", "node", node)
+		return
+	}
+	c.Log().Warn("a node can be reached only by way of others", "node", node, "path", path)
+	for _, p := range c.host.endpoints {
+		p.lane.Post(func() { p.caller.HealthChanged(node) })
 	}
 }
 

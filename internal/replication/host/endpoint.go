@@ -84,6 +84,8 @@ func (p *endpoint) Peer(node api.NodeID) liveness.Peer {
 	return p.peers[node]
 }
 
+func (p *endpoint) Missed(node api.NodeID) { p.host.Missed(node) }
+
 func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) {
 	changed := peer.Down != p.peers[node].Down
 	p.peers[node] = peer

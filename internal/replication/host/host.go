@@ -29,6 +29,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/detour"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
@@ -46,7 +47,7 @@ import (
 // Network carries frames to other nodes.
 type Network interface {
 	// Send copies the frame and never blocks. Frames to one node may be lost,
-	// or joined, but keep their order.
+	// or joined, and may overtake each other.
 	Send(to api.NodeID, frame []byte)
 }
 
@@ -108,6 +109,7 @@ type Config struct {
 type Host struct {
 	cfg       Config
 	view      atomic.Pointer[topology.View]
+	links     *detour.Links
 	loop      *sched.Loop
 	control   *control
 	workers   []*worker
@@ -144,6 +146,8 @@ func New(cfg Config) *Host {
 	if cfg.Offload == nil {
 		cfg.Offload = h.offloads.Go
 	}
+	h.links = detour.NewLinks(cfg.View.Node(cfg.Node), cfg.Network.Send, h.View)
+	cfg.Network = h.links
 	h.cfg = cfg
 	h.view.Store(cfg.View)
 
@@ -224,8 +228,16 @@ func (h *Host) Call(id api.ShardID, req *wire.Request, timeout time.Duration, do
 
 // Disconnected says that the link to a node broke, or could not be made.
 func (h *Host) Disconnected(node api.NodeID) {
-	h.control.lane.Post(func() { h.control.monitor.Disconnected(node, h.cfg.Clock.Now()) })
+	if !h.links.Detoured(node) {
+		h.control.lane.Post(func() { h.control.monitor.Disconnected(node, h.cfg.Clock.Now()) })
+	}
 }
+
+// Missed says that a node does not answer, so that the host looks for a detour to it.
+func (h *Host) Missed(node api.NodeID) { h.links.Missed(node) }
+
+// Detoured reports whether the host reaches a node, but only by way of others.
+func (h *Host) Detoured(node api.NodeID) bool { return h.links.Detoured(node) }
 
 // Met says that a node which the view does not list can be reached.
 func (h *Host) Met(node api.NodeID) { h.control.lane.Post(func() { h.control.agent.Met(node) }) }

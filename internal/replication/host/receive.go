@@ -80,7 +80,21 @@ func (h *Host) Receive(from api.NodeID, data []byte) error {
 			return fmt.Errorf("an envelope from node %d is %w", from, wire.ErrUnknown)
 		}
 	}
+	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
+		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
+	}
 	h.distribute(from, frame.Envelopes)
+	return nil
+}
+
+func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
+	switch lane := h.control.lane; {
+	case !h.links.Receive(from, d):
+	case d.Kind == wire.Detour_FRAME:
+		return h.Receive(d.Path[0], d.Frame)
+	case lane.Backlog() <= maxBacklog:
+		lane.Post(func() { h.control.finder.Receive(d, lane.Now()) })
+	}
 	return nil
 }
 

@@ -1,0 +1,219 @@
+package detour
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A node that is missed is first probed directly. If that brings no answer, a search goes to a few other nodes. Each
+// tries the missed node, and passes the search on while its budget lasts. The answer comes back the way that the
+// search went, so a path is used only if it works both ways. The nodes in the middle keep nothing.
+//
+// A dead node looks the same as one that is out of reach, and is far more common. So the first
+// searches are small, later ones are rare, and all that a node has under way share one budget.
+
+const (
+	// The pause between searches doubles from the first to the longest.
+	firstPause, longestPause = 50 * time.Millisecond, time.Second
+	// A node passes a search to so many others at most. One search may visit enough nodes to try nearly every path
+	// among six, unless the node has so many under way that they must share.
+	fanOut, searchBudget, nodeBudget = 3, 64, 256
+
+	// A detour and the link that it stands for are both probed this often. It is given up after three probes are lost.
+	probeInterval = 200 * time.Millisecond
+	lostAfter     = 3 * probeInterval
+	// A node is forgotten once it has been neither missed nor sent anything for this long.
+	forgetAfter = 10 * time.Second
+)
+
+// Monitor knows of the nodes that this one exchanges heartbeats with.
+type Monitor interface {
+	Peers(yield func(node api.NodeID, up bool) bool)
+}
+
+// Finder keeps the routes of a node's Links.
+type Finder struct {
+	links   *Links
+	monitor Monitor
+	rand    *rand.Rand
+	changed func(node api.NodeID, path []api.NodeID)
+	sought  map[api.NodeID]*sought
+}
+
+// sought is a node that was missed, and has not answered directly since.
+type sought struct {
+	wantedAt, dueAt time.Duration
+	// answeredAt is when its route last brought an answer.
+	answeredAt time.Duration
+	// searches counts those since it last had a route.
+	searches int
+	// broken says that a direct probe has gone unanswered.
+	broken bool
+}
+
+// NewFinder takes a function to be told of each new detour, or of a nil path when a node no longer has one.
+func NewFinder(links *Links, monitor Monitor, rng *rand.Rand, changed func(node api.NodeID, path []api.NodeID)) *Finder {
+	return &Finder{links: links, monitor: monitor, rand: rng, changed: changed, sought: map[api.NodeID]*sought{}}
+}
+
+// Tick must be called about once in each firstPause.
+func (f *Finder) Tick(now time.Duration) {
+	for node, up := range f.monitor.Peers {
+		if !up {
+			f.seek(node, nil, now)
+		}
+	}
+	missed := f.links.takeMissed()
+	if len(missed)+len(f.sought) == 0 {
+		return
+	}
+	for _, node := range slices.Sorted(maps.Keys(missed)) {
+		f.seek(node, missed[node], now)
+	}
+	for _, node := range slices.Sorted(maps.Keys(f.sought)) {
+		f.tend(node, f.sought[node], now)
+	}
+}
+
+// seek takes a node that was missed here, or else one that has come by a detour, with the way back. The other end
+// does the searching then. If both did, each one's search could start the other's for ever.
+func (f *Finder) seek(node api.NodeID, wayBack []api.NodeID, now time.Duration) {
+	s := f.sought[node]
+	if s == nil {
+		s = &sought{dueAt: now + longestPause}
+		f.sought[node] = s
+		f.probe([]api.NodeID{f.links.self.GetId(), node})
+	}
+	s.wantedAt = now
+	switch {
+	case f.links.Detoured(node):
+	case wayBack != nil:
+		f.probe(wayBack)
+	case s.searches == 0:
+		s.dueAt = min(s.dueAt, now+firstPause/2)
+	}
+}
+
+func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
+	r := f.links.route(node)
+	if r != nil && r.used.Swap(false) {
+		s.wantedAt = now
+	}
+	if now-s.wantedAt > forgetAfter {
+		f.forget(node)
+		return
+	}
+	if r != nil && now-s.answeredAt > lostAfter {
+		f.setRoute(node, nil)
+		r, s.searches, s.dueAt = nil, 0, now
+	}
+	if now < s.dueAt {
+		return
+	}
+	s.broken = true
+	direct := []api.NodeID{f.links.self.GetId(), node}
+	f.probe(direct)
+	if r != nil {
+		f.probe(r.path)
+		s.dueAt = now + probeInterval
+		return
+	}
+	doublings := min(s.searches, 5)
+	budget := max(min(fanOut<<(2*doublings), nodeBudget/len(f.sought), searchBudget), fanOut)
+	f.spread(&wire.Detour{Kind: wire.Detour_SEARCH, Path: direct, Budget: uint32(budget), FromStore: f.links.self.GetStore(), Eras: f.links.view().Eras()})
+	s.searches++
+	s.dueAt = now + min(firstPause<<doublings, longestPause)
+}
+
+// Receive takes what Links.Receive has said that it should.
+func (f *Finder) Receive(d *wire.Detour, now time.Duration) {
+	from, to := d.Path[0], d.Path[len(d.Path)-1]
+	switch {
+	case to != f.links.self.GetId():
+		f.links.pass(to, d)
+		f.spread(d)
+	case d.Kind == wire.Detour_ANSWER:
+		f.answered(from, &route{path: reversed(d.Path), store: d.FromStore}, now)
+	default:
+		if d.Kind == wire.Detour_SEARCH {
+			f.seek(from, reversed(d.Path), now)
+		}
+		f.links.begin(&wire.Detour{Kind: wire.Detour_ANSWER, Path: reversed(d.Path), ToStore: d.FromStore})
+	}
+}
+
+func (f *Finder) answered(node api.NodeID, by *route, now time.Duration) {
+	switch s, present := f.sought[node], f.links.route(node); {
+	case s == nil:
+	case len(by.path) == 2:
+		f.forget(node)
+	case present == nil || len(by.path) < len(present.path):
+		s.answeredAt, s.dueAt = now, min(s.dueAt, now+probeInterval)
+		f.setRoute(node, by)
+	case slices.Equal(by.path, present.path) && by.store == present.store:
+		s.answeredAt = now
+	}
+}
+
+// spread shares out the budget of a search that has got as far as this node.
+func (f *Finder) spread(d *wire.Detour) {
+	budget := min(int(d.Budget), searchBudget)
+	next := f.choose(min(budget, fanOut), d.Path)
+	for _, node := range next {
+		f.links.pass(node, &wire.Detour{
+			Kind: d.Kind, FromStore: d.FromStore, Eras: d.Eras,
+			Path: slices.Insert(slices.Clone(d.Path), len(d.Path)-1, node), Budget: uint32(budget/len(next) - 1),
+		})
+	}
+}
+
+// choose returns at most n nodes that are not on a path, and that this one may well reach.
+// All but one are peers if there are enough, since those are known to be up, and need no new connection.
+func (f *Finder) choose(n int, path []api.NodeID) (chosen []api.NodeID) {
+	if n == 0 {
+		return nil
+	}
+	draw := func(upTo int, nodes []api.NodeID) {
+		for _, i := range f.rand.Perm(len(nodes)) {
+			s := f.sought[nodes[i]]
+			if len(chosen) < upTo && (s == nil || !s.broken) && !slices.Contains(path, nodes[i]) && !slices.Contains(chosen, nodes[i]) {
+				chosen = append(chosen, nodes[i])
+			}
+		}
+	}
+	var peers, all []api.NodeID
+	for node := range f.monitor.Peers {
+		peers = append(peers, node)
+	}
+	for _, node := range f.links.view().Nodes() {
+		all = append(all, node.Id)
+	}
+	draw(n-1, peers)
+	draw(n, all)
+	return chosen
+}
+
+func (f *Finder) probe(path []api.NodeID) {
+	f.links.begin(&wire.Detour{Kind: wire.Detour_PROBE, Path: path})
+}
+
+func (f *Finder) forget(node api.NodeID) {
+	delete(f.sought, node)
+	if f.links.Detoured(node) {
+		f.setRoute(node, nil)
+	}
+}
+
+func (f *Finder) setRoute(node api.NodeID, r *route) {
+	f.links.setRoute(node, r)
+	var path []api.NodeID
+	if r != nil {
+		path = r.path
+	}
+	f.changed(node, path)
+}

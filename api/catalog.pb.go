@@ -856,11 +856,11 @@ type Table struct {
 	Replicas uint32 `protobuf:"varint,15,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its shards are being told to refuse requests. It keeps its name until all have logged that.
 	Dropping bool `protobuf:"varint,6,opt,name=dropping,proto3" json:"dropping,omitempty"`
-	// For its base shards, and only until all have logged it: a digest of the request ids of dropped tables that had its name.
-	UsedIds       []byte `protobuf:"bytes,16,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
-	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It refuses the request ids up to this time, in milliseconds since 1970, since a dropped table of its name may have taken them.
+	RequestsAfterMs int64  `protobuf:"varint,17,opt,name=requests_after_ms,json=requestsAfterMs,proto3" json:"requests_after_ms,omitempty"`
+	Version         uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -942,11 +942,11 @@ func (x *Table) GetDropping() bool {
 	return false
 }
 
-func (x *Table) GetUsedIds() []byte {
+func (x *Table) GetRequestsAfterMs() int64 {
 	if x != nil {
-		return x.UsedIds
+		return x.RequestsAfterMs
 	}
-	return nil
+	return 0
 }
 
 func (x *Table) GetVersion() uint64 {
@@ -1672,7 +1672,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\tEXHAUSTED\x10\x02\"@\n" +
 	"\x05Range\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x06R\x05start\"\x95\x02\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\"\xa6\x02\n" +
 	"\x05Table\x12\x1b\n" +
 	"\x02id\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -1680,8 +1680,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2\x14.ledgerline.v1.RangeR\x06ranges\x12.\n" +
 	"\aindexes\x18\x05 \x03(\v2\x14.ledgerline.v1.IndexR\aindexes\x12\x1a\n" +
 	"\breplicas\x18\x0f \x01(\rR\breplicas\x12\x1a\n" +
-	"\bdropping\x18\x06 \x01(\bR\bdropping\x12\x19\n" +
-	"\bused_ids\x18\x10 \x01(\fR\ausedIds\x12\x18\n" +
+	"\bdropping\x18\x06 \x01(\bR\bdropping\x12*\n" +
+	"\x11requests_after_ms\x18\x11 \x01(\x03R\x0frequestsAfterMs\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\"\x95\x02\n" +
 	"\x0fIndexDefinition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x03(\tR\tpartition\x12\x12\n" +

@@ -219,6 +219,7 @@ func (m *Table) CloneVT() *Table {
 	r.Name = m.Name
 	r.Replicas = m.Replicas
 	r.Dropping = m.Dropping
+	r.RequestsAfterMs = m.RequestsAfterMs
 	r.Version = m.Version
 	if rhs := m.Key; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -238,11 +239,6 @@ func (m *Table) CloneVT() *Table {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Indexes = tmpContainer
-	}
-	if rhs := m.UsedIds; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.UsedIds = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -869,7 +865,7 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.Replicas != that.Replicas {
 		return false
 	}
-	if string(this.UsedIds) != string(that.UsedIds) {
+	if this.RequestsAfterMs != that.RequestsAfterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1809,14 +1805,12 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UsedIds) > 0 {
-		i -= len(m.UsedIds)
-		copy(dAtA[i:], m.UsedIds)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UsedIds)))
+	if m.RequestsAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsAfterMs))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x82
+		dAtA[i] = 0x88
 	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
@@ -2758,9 +2752,8 @@ func (m *Table) SizeVT() (n int) {
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
-	l = len(m.UsedIds)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.RequestsAfterMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestsAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4706,11 +4699,11 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsedIds", wireType)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsAfterMs", wireType)
 			}
-			var byteLen int
+			m.RequestsAfterMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4720,23 +4713,11 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.RequestsAfterMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UsedIds = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -318,8 +318,8 @@ type WriteRequest struct {
 	// A Document: the record for PUT, the fields to set for UPDATE.
 	Fields []byte   `protobuf:"bytes,4,opt,name=fields,proto3" json:"fields,omitempty"`
 	Remove []string `protobuf:"bytes,5,rep,name=remove,proto3" json:"remove,omitempty"`
-	// At most 128 bytes. Under one id, a write to one key takes effect once, and a
-	// different write to that key is INVALID. docs/api.md says how late a retry may come.
+	// A UUID of version 7, as its 16 bytes or as text. Under one id, a write to one key takes effect
+	// once, however late a try comes, and a different write to that key is INVALID.
 	RequestId []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// An earlier try may have been sent.
 	Retry         bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`

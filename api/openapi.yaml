@@ -178,7 +178,7 @@ components:
         record: {$ref: "#/components/schemas/Record"}
         if_version: &if_version {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615}
         if_absent: &flag {type: [boolean, "null"]}
-        request_id: &request_id {type: [string, "null"], maxLength: 128, description: Under one id a write takes effect once.}
+        request_id: &request_id {type: [string, "null"], pattern: "^([0-9a-fA-F]{8}-?[0-9a-fA-F]{4}-?7[0-9a-fA-F]{3}-?[89abAB][0-9a-fA-F]{3}-?[0-9a-fA-F]{12})?$", description: A UUID of version 7 with the present time. Under one id a write takes effect once.}
         retry: &retry {type: [boolean, "null"], description: An earlier try under this request_id may have arrived.}
         timeout_ms: &count {$ref: "#/components/schemas/Count"}
       examples:

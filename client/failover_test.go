@@ -140,7 +140,7 @@ func TestWhatEndsAWrite(t *testing.T) {
 				return test.answers[min(next, len(test.answers))-1].CloneVT()
 			}
 			req := put()
-			req.Retry, req.RequestId = test.retry, []byte("mine")
+			req.Retry, req.RequestId = test.retry, NewRequestID()
 			_, err := f.dial(patient).Write(t.Context(), req)
 			wantError(t, err, test.want)
 			f.with(func() {

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/dispatch"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
@@ -28,6 +30,5 @@ func (c *Client) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply
 	return c.data.Scan(ctx, req)
 }
 
-// NewRequestID returns a timestamped id for a write. Any id will do, but these
-// are the cheapest for a shard, and the only ones whose retries are safe however late they come.
-func NewRequestID() []byte { return dispatch.NewRequestID() }
+// NewRequestID returns an id for a write: the 16 bytes of a UUID of version 7. Draw it when the write is first sent.
+func NewRequestID() []byte { return schema.NewRequestID(time.Now(), rand.Uint64()).Bytes() }

@@ -76,6 +76,7 @@ func Remove(fields ...string) WriteOption {
 }
 
 // RequestID names a write, so that it can be sent again after [ErrOutcomeUnknown].
+// The id is a UUID of version 7, as bytes or text, such as [NewRequestID] returns.
 func RequestID(id []byte) WriteOption { return func(req *api.WriteRequest) { req.RequestId = id } }
 
 // RetryOf repeats the write that had this request id. The result holds for both.

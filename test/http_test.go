@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // TestHTTP holds a real cluster to docs/api.md.
@@ -55,12 +57,13 @@ func httpTables(c curl) {
 	c.equal(fmt.Sprint(len(c.pages("POST tables/scan", `"limit": 10`)[0])), "3")
 
 	// A late try of a drop leaves the next table alone.
+	drop := newID()
 	for range 2 {
-		c.ok("DELETE tables", `{"request_id": "drop"}`)
+		c.ok("DELETE tables", `{"request_id": %q}`, drop)
 		c.ok("PUT tables", `{"key": ["id"], "shards": 1}`)
 		c.ok("POST tables/put", `{"record": {"id": 1}}`)
 	}
-	c.ok("DELETE tables", `{"request_id": "drop", "retry": true}`)
+	c.ok("DELETE tables", `{"request_id": %q, "retry": true}`, drop)
 	c.ok("POST tables/get", `{"key": {"id": 1}}`)
 }
 
@@ -106,11 +109,13 @@ func httpValues(c curl) {
 	}
 }
 
+func newID() string { return schema.RequestID(client.NewRequestID()).String() }
+
 func httpRetries(c curl) {
 	c.ok("PUT retries", `{"key": ["id"], "shards": 1}`)
-	const write = `{"record": {"id": 1, "a": 1}, "if_absent": true, "request_id": "first", "retry": %t}`
+	write := `{"record": {"id": 1, "a": 1}, "if_absent": true, "request_id": "` + newID() + `", "retry": %t}`
 	first := c.ok("POST retries/put", write, false)
-	const update = `{"key": {"id": 1}, "set": {"b": 1}, "request_id": "second", "retry": %t}`
+	update := `{"key": {"id": 1}, "set": {"b": 1}, "request_id": "` + newID() + `", "retry": %t}`
 	second := c.ok("POST retries/update", update, true) // the earlier try never arrived
 	later := c.ok("POST retries/put", `{"record": {"id": 1, "a": 2}}`)
 	for _, retry := range []bool{false, true} {
@@ -120,7 +125,7 @@ func httpRetries(c curl) {
 	c.equal(c.ok("POST retries/get", `{"key": {"id": 1}}`).get("version"), later.get("version"))
 
 	// A retry's refusal is final, even for a first try that arrives when it could succeed.
-	const late = `{"record": {"id": 1}, "if_absent": true, "request_id": "third", "retry": %t}`
+	late := `{"record": {"id": 1}, "if_absent": true, "request_id": "` + newID() + `", "retry": %t}`
 	c.refused(c.do("POST retries/put", fmt.Sprintf(late, true)), "409 condition_failed", "")
 	c.ok("POST retries/delete", `{"key": {"id": 1}}`)
 	c.refused(c.do("POST retries/put", fmt.Sprintf(late, false)), "409 condition_failed", "")
@@ -231,15 +236,17 @@ func httpRetryAfterTheKeyChanged(c curl) {
 	c.ok("PUT rekeyed", `{"key": ["a"], "shards": 3}`)
 	c.ok("POST rekeyed/put", `{"record": {"a": 2}}`)
 	c.ok("POST rekeyed/put", `{"record": {"a": 3}}`)
+	ids := map[string]string{}
 	for op, body := range writes {
-		c.ok("POST rekeyed/"+op, `{%s, "request_id": %q}`, body, op)
+		ids[op] = newID()
+		c.ok("POST rekeyed/"+op, `{%s, "request_id": %q}`, body, ids[op])
 	}
 	c.ok("DELETE rekeyed", "")
 	c.ok("PUT rekeyed", `{"key": ["b"], "shards": 2}`)
 	for op, body := range writes {
 		retry := func(id string) string { return fmt.Sprintf(`{%s, "request_id": %q, "retry": true}`, body, id) }
-		c.refused(c.do("POST rekeyed/"+op, retry(op)), "504 outcome_unknown", "created again")
-		c.refused(c.do("POST rekeyed/"+op, retry("unused")), "400 invalid", "key")
+		c.refused(c.do("POST rekeyed/"+op, retry(ids[op])), "504 outcome_unknown", "created again")
+		c.refused(c.do("POST rekeyed/"+op, retry(newID())), "400 invalid", "key")
 	}
 }
 

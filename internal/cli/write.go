@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -60,7 +61,7 @@ func withWrite(cmd *cobra.Command, write func(context.Context, *remote, client.T
 	flags := cmd.Flags()
 	ifVersion := flags.Uint64("if-version", 0, "only if the record has this version")
 	ifAbsent := flags.Bool("if-absent", false, "only if there is no such record")
-	id := flags.String("request-id", "", "take effect once, however often it is sent under this id within ten minutes")
+	id := flags.String("request-id", "", "take effect once, however often it is sent under this id, a UUID of version 7")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		doc, err := r.fields(args[1:])
 		if err != nil {
@@ -69,7 +70,7 @@ func withWrite(cmd *cobra.Command, write func(context.Context, *remote, client.T
 		// An id that was given may have been sent before.
 		options := []client.WriteOption{client.RetryOf([]byte(*id))}
 		if *id == "" {
-			*id = fmt.Sprintf("%x", client.NewRequestID())
+			*id = schema.RequestID(client.NewRequestID()).String()
 			options[0] = client.RequestID([]byte(*id))
 		}
 		if flags.Changed("if-version") {

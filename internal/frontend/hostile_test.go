@@ -71,6 +71,7 @@ type hostOfATable struct {
 func (h *hostOfATable) View() *topology.View     { return h.view }
 func (h *hostOfATable) Missed(api.NodeID)        {}
 func (h *hostOfATable) Detoured(api.NodeID) bool { return false }
+func (*hostOfATable) ClusterTime() time.Time     { return time.Now() }
 
 func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
 	t.Run("on the gateway's own node", func(t *testing.T) { hangUpOnCalls(t, 1) })

@@ -50,7 +50,8 @@ func (h *heldHost) Call(_ api.ShardID, _ *wire.Request, _ time.Duration, done fu
 
 func (*heldHost) Started() bool { return true }
 
-func (*heldHost) View() *topology.View { return &topology.View{Cluster: 7, Version: 1} }
+func (*heldHost) View() *topology.View   { return &topology.View{Cluster: 7, Version: 1} }
+func (*heldHost) ClusterTime() time.Time { return time.Now() }
 
 func (h *heldHost) Submit(_ api.ShardID, _ *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	h.mu.Lock()

@@ -81,6 +81,8 @@ type Env interface {
 	Now() time.Duration
 	// Wall may jump either way, but also runs while the machine is suspended.
 	Wall() time.Time
+	// ClusterTime is the time of day by most nodes' clocks. It too may jump.
+	ClusterTime() time.Time
 	Rand() *rand.Rand
 	Log() *slog.Logger
 	// View is the node's copy of the catalog. It never goes back, and always
@@ -151,6 +153,8 @@ type AgentEnv interface {
 	Env
 	// SetView makes the host create the replicas that a newer catalog lists.
 	SetView(*topology.View)
+	// SetClusterTime passes on what the catalog says that the time is.
+	SetClusterTime(time.Time)
 	// ViewSaved lets it remove those that are not listed, now that a restart would agree.
 	ViewSaved(*topology.View)
 	// Reports returns what this node's replicas last reported, by shard id,

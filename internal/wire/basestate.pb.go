@@ -86,13 +86,9 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
-	// A retry has found this result, which is not to expire.
-	Tombstone *Tombstone `protobuf:"bytes,10,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	// There are too many tombstones of timestamped ids, so the oldest go.
-	DropTombstones bool `protobuf:"varint,11,opt,name=drop_tombstones,json=dropTombstones,proto3" json:"drop_tombstones,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Age           bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseCommand) Reset() {
@@ -160,20 +156,6 @@ func (x *BaseCommand) GetAge() bool {
 	return false
 }
 
-func (x *BaseCommand) GetTombstone() *Tombstone {
-	if x != nil {
-		return x.Tombstone
-	}
-	return nil
-}
-
-func (x *BaseCommand) GetDropTombstones() bool {
-	if x != nil {
-		return x.DropTombstones
-	}
-	return false
-}
-
 // Commit decides an attempt.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -194,9 +176,6 @@ type Commit struct {
 	Refusal      *api.Error `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Of the write, to keep with its result.
 	Fingerprint uint64 `protobuf:"fixed64,14,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// For either of these reasons the result gets a tombstone.
-	Retry    bool `protobuf:"varint,15,opt,name=retry,proto3" json:"retry,omitempty"`
-	FutureId bool `protobuf:"varint,16,opt,name=future_id,json=futureId,proto3" json:"future_id,omitempty"`
 	// The leader's timeline. It is left out once a commit has begun that.
 	Timeline      uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -315,20 +294,6 @@ func (x *Commit) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
-}
-
-func (x *Commit) GetRetry() bool {
-	if x != nil {
-		return x.Retry
-	}
-	return false
-}
-
-func (x *Commit) GetFutureId() bool {
-	if x != nil {
-		return x.FutureId
-	}
-	return false
 }
 
 func (x *Commit) GetTimeline() uint64 {
@@ -522,145 +487,6 @@ func (x *IdempotencyRecord) GetFingerprint() uint64 {
 	return 0
 }
 
-type Tombstone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Result        *IdempotencyRecord     `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Tombstone) Reset() {
-	*x = Tombstone{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Tombstone) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Tombstone) ProtoMessage() {}
-
-func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
-func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Tombstone) GetRequest() []byte {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *Tombstone) GetResult() *IdempotencyRecord {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-// Tombstones sums up the results that do not expire.
-type Tombstones struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many are of ids without a timestamp, and the greatest such request. The other fields are about the rest.
-	Permanent     uint64 `protobuf:"varint,1,opt,name=permanent,proto3" json:"permanent,omitempty"`
-	LastPermanent []byte `protobuf:"bytes,6,opt,name=last_permanent,json=lastPermanent,proto3" json:"last_permanent,omitempty"`
-	// No other timestamp has one.
-	Spans         []*TimeSpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	SinceDrop     uint64      `protobuf:"varint,3,opt,name=since_drop,json=sinceDrop,proto3" json:"since_drop,omitempty"`
-	NextToDrop    []*TimeSpan `protobuf:"bytes,4,rep,name=next_to_drop,json=nextToDrop,proto3" json:"next_to_drop,omitempty"`
-	Dropped       []*TimeSpan `protobuf:"bytes,5,rep,name=dropped,proto3" json:"dropped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Tombstones) Reset() {
-	*x = Tombstones{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Tombstones) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Tombstones) ProtoMessage() {}
-
-func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
-func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Tombstones) GetPermanent() uint64 {
-	if x != nil {
-		return x.Permanent
-	}
-	return 0
-}
-
-func (x *Tombstones) GetLastPermanent() []byte {
-	if x != nil {
-		return x.LastPermanent
-	}
-	return nil
-}
-
-func (x *Tombstones) GetSpans() []*TimeSpan {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
-func (x *Tombstones) GetSinceDrop() uint64 {
-	if x != nil {
-		return x.SinceDrop
-	}
-	return 0
-}
-
-func (x *Tombstones) GetNextToDrop() []*TimeSpan {
-	if x != nil {
-		return x.NextToDrop
-	}
-	return nil
-}
-
-func (x *Tombstones) GetDropped() []*TimeSpan {
-	if x != nil {
-		return x.Dropped
-	}
-	return nil
-}
-
 // ChangeBatch is consecutive changes of the change log, as their mutations.
 type ChangeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -671,7 +497,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +509,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +522,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -726,7 +552,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +564,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +577,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Scan) GetBuild() api.BuildID {
@@ -814,7 +640,7 @@ type Timelines struct {
 
 func (x *Timelines) Reset() {
 	*x = Timelines{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +652,7 @@ func (x *Timelines) String() string {
 func (*Timelines) ProtoMessage() {}
 
 func (x *Timelines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +665,7 @@ func (x *Timelines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
 func (*Timelines) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timelines) GetIds() []uint64 {
@@ -864,17 +690,15 @@ type Epoch struct {
 	// The greatest request that it holds.
 	LastRequest []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	Records     uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
-	// The timestamps that expire with it.
-	Spans []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
-	// How many of its records have ids without a timestamp.
-	OwnIds        uint64 `protobuf:"varint,6,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`
+	// The times in its request ids.
+	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +710,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +723,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -937,9 +761,55 @@ func (x *Epoch) GetSpans() []*TimeSpan {
 	return nil
 }
 
-func (x *Epoch) GetOwnIds() uint64 {
+// TimeSpan has both of its ends, which are in milliseconds since 1970.
+type TimeSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeSpan) Reset() {
+	*x = TimeSpan{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeSpan) ProtoMessage() {}
+
+func (x *TimeSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
-		return x.OwnIds
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
+func (*TimeSpan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TimeSpan) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TimeSpan) GetLast() int64 {
+	if x != nil {
+		return x.Last
 	}
 	return 0
 }
@@ -958,16 +828,15 @@ type BaseState struct {
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record has ever had a greater key.
 	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	// The timestamps of all results that have expired and may have no tombstone.
+	// The times in the request ids of all results that have expired.
 	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
-	Tombstones    *Tombstones `protobuf:"bytes,15,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +848,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +861,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1065,27 +934,17 @@ func (x *BaseState) GetExpired() []*TimeSpan {
 	return nil
 }
 
-func (x *BaseState) GetTombstones() *Tombstones {
-	if x != nil {
-		return x.Tombstones
-	}
-	return nil
-}
-
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/usedids.proto\"\xaf\x02\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xcc\x01\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\x128\n" +
-	"\ttombstone\x18\n" +
-	" \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12'\n" +
-	"\x0fdrop_tombstones\x18\v \x01(\bR\x0edropTombstones\"\xd2\x04\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\"\x9f\x04\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1099,9 +958,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\rreturn_record\x18\n" +
 	" \x01(\bR\freturnRecord\x12.\n" +
 	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05retry\x18\x0f \x01(\bR\x05retry\x12\x1b\n" +
-	"\tfuture_id\x18\x10 \x01(\bR\bfutureId\x12\x1a\n" +
+	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\btimeline\x18\x11 \x01(\x06R\btimeline\"4\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
@@ -1121,20 +978,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"a\n" +
-	"\tTombstone\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\x12:\n" +
-	"\x06result\x18\x02 \x01(\v2\".ledgerline.wire.IdempotencyRecordR\x06result\"\x93\x02\n" +
-	"\n" +
-	"Tombstones\x12\x1c\n" +
-	"\tpermanent\x18\x01 \x01(\x04R\tpermanent\x12%\n" +
-	"\x0elast_permanent\x18\x06 \x01(\fR\rlastPermanent\x12/\n" +
-	"\x05spans\x18\x02 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\x12\x1d\n" +
-	"\n" +
-	"since_drop\x18\x03 \x01(\x04R\tsinceDrop\x12;\n" +
-	"\fnext_to_drop\x18\x04 \x03(\v2\x19.ledgerline.wire.TimeSpanR\n" +
-	"nextToDrop\x123\n" +
-	"\adropped\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\adropped\"F\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"F\n" +
 	"\vChangeBatch\x127\n" +
 	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xe2\x01\n" +
 	"\x04Scan\x12!\n" +
@@ -1147,14 +991,16 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\breceipts\x18\a \x03(\x04R\breceipts\">\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
-	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\xc0\x01\n" +
+	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\xa7\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
 	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
-	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\x12\x17\n" +
-	"\aown_ids\x18\x06 \x01(\x04R\x06ownIds\"\xb3\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
+	"\bTimeSpan\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\xf6\x02\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1165,10 +1011,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\alog_end\x18\a \x01(\x04R\x06logEnd\x12.\n" +
 	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochs\x12\x19\n" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x123\n" +
-	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12;\n" +
-	"\n" +
-	"tombstones\x18\x0f \x01(\v2\x1b.ledgerline.wire.TombstonesR\n" +
-	"tombstonesB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -1183,7 +1026,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1191,49 +1034,41 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Stored)(nil),            // 3: ledgerline.wire.Stored
 	(*Width)(nil),             // 4: ledgerline.wire.Width
 	(*IdempotencyRecord)(nil), // 5: ledgerline.wire.IdempotencyRecord
-	(*Tombstone)(nil),         // 6: ledgerline.wire.Tombstone
-	(*Tombstones)(nil),        // 7: ledgerline.wire.Tombstones
-	(*ChangeBatch)(nil),       // 8: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 9: ledgerline.wire.Scan
-	(*Timelines)(nil),         // 10: ledgerline.wire.Timelines
-	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
-	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 16: ledgerline.v1.Error
-	(*TimeSpan)(nil),          // 17: ledgerline.wire.TimeSpan
-	(*api.Unindexable)(nil),   // 18: ledgerline.v1.Unindexable
+	(*ChangeBatch)(nil),       // 6: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 7: ledgerline.wire.Scan
+	(*Timelines)(nil),         // 8: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 9: ledgerline.wire.Epoch
+	(*TimeSpan)(nil),          // 10: ledgerline.wire.TimeSpan
+	(*BaseState)(nil),         // 11: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 12: ledgerline.v1.Table
+	(*Attempt)(nil),           // 13: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 14: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 15: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 16: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
-	6,  // 3: ledgerline.wire.BaseCommand.tombstone:type_name -> ledgerline.wire.Tombstone
-	0,  // 4: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	14, // 5: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	4,  // 6: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 7: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 8: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	4,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	5,  // 11: ledgerline.wire.Tombstone.result:type_name -> ledgerline.wire.IdempotencyRecord
-	17, // 12: ledgerline.wire.Tombstones.spans:type_name -> ledgerline.wire.TimeSpan
-	17, // 13: ledgerline.wire.Tombstones.next_to_drop:type_name -> ledgerline.wire.TimeSpan
-	17, // 14: ledgerline.wire.Tombstones.dropped:type_name -> ledgerline.wire.TimeSpan
-	15, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	18, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	17, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	9,  // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	11, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	17, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	7,  // 22: ledgerline.wire.BaseState.tombstones:type_name -> ledgerline.wire.Tombstones
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	7,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	13, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	4,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	14, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	15, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	4,  // 8: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	15, // 9: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	14, // 10: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	16, // 11: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	10, // 12: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	13, // 13: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	7,  // 14: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	9,  // 15: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	10, // 16: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1242,14 +1077,13 @@ func file_internal_wire_basestate_proto_init() {
 		return
 	}
 	file_internal_wire_index_proto_init()
-	file_internal_wire_usedids_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -289,10 +289,12 @@ type CatalogReply struct {
 	Delta *api.Delta             `protobuf:"bytes,1,opt,name=delta,proto3" json:"delta,omitempty"`
 	Node  api.NodeID             `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The leader lacks the earlier heartbeats, so the next must be whole.
-	Resend        bool                  `protobuf:"varint,3,opt,name=resend,proto3" json:"resend,omitempty"`
-	Alter         *api.AlterReply       `protobuf:"bytes,4,opt,name=alter,proto3" json:"alter,omitempty"`
-	IndexStatus   *api.IndexStatusReply `protobuf:"bytes,5,opt,name=index_status,json=indexStatus,proto3" json:"index_status,omitempty"`
-	Status        *api.StatusReply      `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
+	Resend      bool                  `protobuf:"varint,3,opt,name=resend,proto3" json:"resend,omitempty"`
+	Alter       *api.AlterReply       `protobuf:"bytes,4,opt,name=alter,proto3" json:"alter,omitempty"`
+	IndexStatus *api.IndexStatusReply `protobuf:"bytes,5,opt,name=index_status,json=indexStatus,proto3" json:"index_status,omitempty"`
+	Status      *api.StatusReply      `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
+	// To a heartbeat: the median of the nodes' wall clocks, or 0 if too few have been heard.
+	ClusterTimeMs int64 `protobuf:"varint,60,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *CatalogReply) GetStatus() *api.StatusReply {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *CatalogReply) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
 }
 
 // Lost is an operator's word that some replicas will never be of use again.
@@ -505,11 +514,13 @@ type Heartbeat struct {
 	// The node's addresses, zone and founders, if its copy of the catalog has others.
 	Moved *api.Node `protobuf:"bytes,9,opt,name=moved,proto3" json:"moved,omitempty"`
 	// What the node may use, which bounds the schema. 0 if it does not say.
-	MemoryBytes   uint64       `protobuf:"varint,40,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	Lanes         uint32       `protobuf:"varint,41,opt,name=lanes,proto3" json:"lanes,omitempty"`
-	Traffic       *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	Disk          *api.Disk    `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
-	Damage        *api.Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	MemoryBytes uint64       `protobuf:"varint,40,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Lanes       uint32       `protobuf:"varint,41,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Traffic     *api.Traffic `protobuf:"bytes,10,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Disk        *api.Disk    `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
+	Damage      *api.Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	// Its wall clock, in milliseconds since 1970.
+	WallMs        int64 `protobuf:"varint,60,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +667,13 @@ func (x *Heartbeat) GetDamage() *api.Damage {
 	return nil
 }
 
+func (x *Heartbeat) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
 // CatalogChange is the catalog's one command. Its leader has made every decision.
 type CatalogChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -729,10 +747,9 @@ func (x *CatalogChange) GetDropped() *DroppedTable {
 // DroppedTable is what is kept for the next table of its name.
 type DroppedTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Drops are counted from 1.
-	Number        uint32   `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Name          string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	UsedIds       *UsedIds `protobuf:"bytes,3,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The latest time in any request id that it may have decided.
+	LastRequestMs int64 `protobuf:"varint,4,opt,name=last_request_ms,json=lastRequestMs,proto3" json:"last_request_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,13 +784,6 @@ func (*DroppedTable) Descriptor() ([]byte, []int) {
 	return file_internal_wire_catalog_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *DroppedTable) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 func (x *DroppedTable) GetName() string {
 	if x != nil {
 		return x.Name
@@ -781,11 +791,11 @@ func (x *DroppedTable) GetName() string {
 	return ""
 }
 
-func (x *DroppedTable) GetUsedIds() *UsedIds {
+func (x *DroppedTable) GetLastRequestMs() int64 {
 	if x != nil {
-		return x.UsedIds
+		return x.LastRequestMs
 	}
-	return nil
+	return 0
 }
 
 // LastIds holds the highest ids ever given out.
@@ -797,7 +807,6 @@ type LastIds struct {
 	Shard         api.ShardID            `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	Replica       api.ReplicaID          `protobuf:"varint,5,opt,name=replica,proto3" json:"replica,omitempty"`
 	ApiKey        uint32                 `protobuf:"varint,6,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
-	Drop          uint32                 `protobuf:"varint,7,opt,name=drop,proto3" json:"drop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,13 +879,6 @@ func (x *LastIds) GetReplica() api.ReplicaID {
 func (x *LastIds) GetApiKey() uint32 {
 	if x != nil {
 		return x.ApiKey
-	}
-	return 0
-}
-
-func (x *LastIds) GetDrop() uint32 {
-	if x != nil {
-		return x.Drop
 	}
 	return 0
 }
@@ -1051,7 +1053,7 @@ var File_internal_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1ainternal/wire/report.proto\x1a\x1binternal/wire/usedids.proto\"\x81\x04\n" +
+	"\x1binternal/wire/catalog.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1ainternal/wire/report.proto\"\x81\x04\n" +
 	"\x0eCatalogRequest\x12+\n" +
 	"\x04join\x18\x01 \x01(\v2\x15.ledgerline.wire.JoinH\x00R\x04join\x12:\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.ledgerline.wire.HeartbeatH\x00R\theartbeat\x123\n" +
@@ -1065,7 +1067,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x04eras\x18\x15 \x01(\v2\x15.ledgerline.wire.ErasH\x00R\x04erasB\x04\n" +
 	"\x02op\"\x1a\n" +
 	"\x04Eras\x12\x12\n" +
-	"\x04eras\x18\x01 \x03(\x06R\x04eras\"\x9b\x02\n" +
+	"\x04eras\x18\x01 \x03(\x06R\x04eras\"\xc3\x02\n" +
 	"\fCatalogReply\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12\x1e\n" +
 	"\x04node\x18\x02 \x01(\rB\n" +
@@ -1073,7 +1075,8 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x06resend\x18\x03 \x01(\bR\x06resend\x12/\n" +
 	"\x05alter\x18\x04 \x01(\v2\x19.ledgerline.v1.AlterReplyR\x05alter\x12B\n" +
 	"\findex_status\x18\x05 \x01(\v2\x1f.ledgerline.v1.IndexStatusReplyR\vindexStatus\x122\n" +
-	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\"m\n" +
+	"\x06status\x18\x06 \x01(\v2\x1a.ledgerline.v1.StatusReplyR\x06status\x12&\n" +
+	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\"m\n" +
 	"\x04Lost\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
 	"\x05nodes\x18\x02 \x03(\rB\n" +
@@ -1081,7 +1084,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\breplicas\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xb0\x04\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xc9\x04\n" +
 	"\tHeartbeat\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x10\n" +
@@ -1100,16 +1103,16 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\atraffic\x18\n" +
 	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x12-\n" +
-	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\"\xdd\x01\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12\x17\n" +
+	"\awall_ms\x18< \x01(\x03R\x06wallMs\"\xdd\x01\n" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x1d.ledgerline.wire.AlterOutcomeR\boutcomes\x127\n" +
-	"\adropped\x18\x04 \x01(\v2\x1d.ledgerline.wire.DroppedTableR\adropped\"o\n" +
-	"\fDroppedTable\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
-	"\bused_ids\x18\x03 \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\xe8\x01\n" +
+	"\adropped\x18\x04 \x01(\v2\x1d.ledgerline.wire.DroppedTableR\adropped\"J\n" +
+	"\fDroppedTable\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\x0flast_request_ms\x18\x04 \x01(\x03R\rlastRequestMs\"\xd4\x01\n" +
 	"\aLastIds\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12!\n" +
@@ -1117,8 +1120,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05build\x18\x03 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
 	"\x05shard\x18\x04 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12'\n" +
 	"\areplica\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x17\n" +
-	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\x12\x12\n" +
-	"\x04drop\x18\a \x01(\rR\x04drop\"\xc3\x01\n" +
+	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\xc3\x01\n" +
 	"\fAlterOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -1173,7 +1175,6 @@ var file_internal_wire_catalog_proto_goTypes = []any{
 	(*api.Traffic)(nil),          // 21: ledgerline.v1.Traffic
 	(*api.Disk)(nil),             // 22: ledgerline.v1.Disk
 	(*api.Damage)(nil),           // 23: ledgerline.v1.Damage
-	(*UsedIds)(nil),              // 24: ledgerline.wire.UsedIds
 }
 var file_internal_wire_catalog_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.CatalogRequest.join:type_name -> ledgerline.wire.Join
@@ -1199,13 +1200,12 @@ var file_internal_wire_catalog_proto_depIdxs = []int32{
 	8,  // 20: ledgerline.wire.CatalogChange.last:type_name -> ledgerline.wire.LastIds
 	9,  // 21: ledgerline.wire.CatalogChange.outcomes:type_name -> ledgerline.wire.AlterOutcome
 	7,  // 22: ledgerline.wire.CatalogChange.dropped:type_name -> ledgerline.wire.DroppedTable
-	24, // 23: ledgerline.wire.DroppedTable.used_ids:type_name -> ledgerline.wire.UsedIds
-	8,  // 24: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 23: ledgerline.wire.CatalogState.last:type_name -> ledgerline.wire.LastIds
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_catalog_proto_init() }
@@ -1214,7 +1214,6 @@ func file_internal_wire_catalog_proto_init() {
 		return
 	}
 	file_internal_wire_report_proto_init()
-	file_internal_wire_usedids_proto_init()
 	file_internal_wire_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogRequest_Join)(nil),
 		(*CatalogRequest_Heartbeat)(nil),

@@ -189,6 +189,7 @@ func (m *CatalogReply) CloneVT() *CatalogReply {
 	r := new(CatalogReply)
 	r.Node = m.Node
 	r.Resend = m.Resend
+	r.ClusterTimeMs = m.ClusterTimeMs
 	if rhs := m.Delta; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Delta }); ok {
 			r.Delta = vtpb.CloneVT()
@@ -294,6 +295,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Whole = m.Whole
 	r.MemoryBytes = m.MemoryBytes
 	r.Lanes = m.Lanes
+	r.WallMs = m.WallMs
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*Report, len(rhs))
 		for k, v := range rhs {
@@ -382,9 +384,8 @@ func (m *DroppedTable) CloneVT() *DroppedTable {
 		return (*DroppedTable)(nil)
 	}
 	r := new(DroppedTable)
-	r.Number = m.Number
 	r.Name = m.Name
-	r.UsedIds = m.UsedIds.CloneVT()
+	r.LastRequestMs = m.LastRequestMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,7 +408,6 @@ func (m *LastIds) CloneVT() *LastIds {
 	r.Shard = m.Shard
 	r.Replica = m.Replica
 	r.ApiKey = m.ApiKey
-	r.Drop = m.Drop
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -821,6 +821,9 @@ func (this *CatalogReply) EqualVT(that *CatalogReply) bool {
 	} else if !proto.Equal(this.Status, that.Status) {
 		return false
 	}
+	if this.ClusterTimeMs != that.ClusterTimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -984,6 +987,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	} else if !proto.Equal(this.Damage, that.Damage) {
 		return false
 	}
+	if this.WallMs != that.WallMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1046,13 +1052,10 @@ func (this *DroppedTable) EqualVT(that *DroppedTable) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Number != that.Number {
-		return false
-	}
 	if this.Name != that.Name {
 		return false
 	}
-	if !this.UsedIds.EqualVT(that.UsedIds) {
+	if this.LastRequestMs != that.LastRequestMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1087,9 +1090,6 @@ func (this *LastIds) EqualVT(that *LastIds) bool {
 		return false
 	}
 	if this.ApiKey != that.ApiKey {
-		return false
-	}
-	if this.Drop != that.Drop {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1528,6 +1528,13 @@ func (m *CatalogReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Status != nil {
 		if vtmsg, ok := interface{}(m.Status).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1803,6 +1810,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Damage != nil {
 		if vtmsg, ok := interface{}(m.Damage).(interface {
@@ -2111,15 +2125,10 @@ func (m *DroppedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UsedIds != nil {
-		size, err := m.UsedIds.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.LastRequestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequestMs))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x20
 	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
@@ -2127,11 +2136,6 @@ func (m *DroppedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0x12
-	}
-	if m.Number != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2165,11 +2169,6 @@ func (m *LastIds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Drop != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Drop))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.ApiKey != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApiKey))
@@ -2562,6 +2561,9 @@ func (m *CatalogReply) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClusterTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2705,6 +2707,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WallMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2749,16 +2754,12 @@ func (m *DroppedTable) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Number != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
-	}
 	l = len(m.Name)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.UsedIds != nil {
-		l = m.UsedIds.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.LastRequestMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRequestMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2787,9 +2788,6 @@ func (m *LastIds) SizeVT() (n int) {
 	}
 	if m.ApiKey != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApiKey))
-	}
-	if m.Drop != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Drop))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3717,6 +3715,25 @@ func (m *CatalogReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
+			}
+			m.ClusterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4545,6 +4562,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMs", wireType)
+			}
+			m.WallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4797,25 +4833,6 @@ func (m *DroppedTable) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: DroppedTable: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
-			}
-			m.Number = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Number |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
@@ -4852,11 +4869,11 @@ func (m *DroppedTable) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Name = stringValue
 			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsedIds", wireType)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequestMs", wireType)
 			}
-			var msglen int
+			m.LastRequestMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4866,28 +4883,11 @@ func (m *DroppedTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.LastRequestMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.UsedIds == nil {
-				m.UsedIds = &UsedIds{}
-			}
-			if err := m.UsedIds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5049,25 +5049,6 @@ func (m *LastIds) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ApiKey |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Drop", wireType)
-			}
-			m.Drop = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Drop |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

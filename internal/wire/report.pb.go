@@ -176,10 +176,8 @@ type BaseReport struct {
 	Scans        []*ScanReport `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
 	// How many results of writes are kept under their request ids.
 	IdempotencyRecords uint64 `protobuf:"varint,5,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
-	// How many of them have tombstones that are never dropped.
-	Tombstones uint64 `protobuf:"varint,10,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Only once it has logged that its table is being dropped.
-	UsedIds       *UsedIds `protobuf:"bytes,11,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	// Once it has logged that its table is being dropped: the latest time in any request id that it has decided.
+	LastRequestMs int64 `protobuf:"varint,12,opt,name=last_request_ms,json=lastRequestMs,proto3" json:"last_request_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,18 +247,11 @@ func (x *BaseReport) GetIdempotencyRecords() uint64 {
 	return 0
 }
 
-func (x *BaseReport) GetTombstones() uint64 {
+func (x *BaseReport) GetLastRequestMs() int64 {
 	if x != nil {
-		return x.Tombstones
+		return x.LastRequestMs
 	}
 	return 0
-}
-
-func (x *BaseReport) GetUsedIds() *UsedIds {
-	if x != nil {
-		return x.UsedIds
-	}
-	return nil
 }
 
 type ScanReport struct {
@@ -442,7 +433,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/usedids.proto\"\x9f\x04\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x9f\x04\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -457,19 +448,15 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\aremoved\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12%\n" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
-	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\"\x9b\x02\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\"\xee\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1b\n" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
-	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x12\x1e\n" +
-	"\n" +
-	"tombstones\x18\n" +
-	" \x01(\x04R\n" +
-	"tombstones\x123\n" +
-	"\bused_ids\x18\v \x01(\v2\x18.ledgerline.wire.UsedIdsR\ausedIds\"\x95\x01\n" +
+	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x12&\n" +
+	"\x0flast_request_ms\x18\f \x01(\x03R\rlastRequestMs\"\x95\x01\n" +
 	"\n" +
 	"ScanReport\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
@@ -508,25 +495,23 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
 	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
 	(*api.Consistency)(nil), // 4: ledgerline.v1.Consistency
-	(*UsedIds)(nil),         // 5: ledgerline.wire.UsedIds
-	(*api.Unindexable)(nil), // 6: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 7: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 8: ledgerline.v1.Spread
+	(*api.Unindexable)(nil), // 5: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 6: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1, // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
 	3, // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
 	4, // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
 	2, // 3: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	5, // 4: ledgerline.wire.BaseReport.used_ids:type_name -> ledgerline.wire.UsedIds
-	6, // 5: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	7, // 6: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	8, // 7: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 4: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	6, // 5: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	7, // 6: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }
@@ -534,7 +519,6 @@ func file_internal_wire_report_proto_init() {
 	if File_internal_wire_report_proto != nil {
 		return
 	}
-	file_internal_wire_usedids_proto_init()
 	file_internal_wire_report_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -79,8 +79,7 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.Rows = m.Rows
 	r.LogBytes = m.LogBytes
 	r.IdempotencyRecords = m.IdempotencyRecords
-	r.Tombstones = m.Tombstones
-	r.UsedIds = m.UsedIds.CloneVT()
+	r.LastRequestMs = m.LastRequestMs
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
 		for k, v := range rhs {
@@ -291,10 +290,7 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 	if this.IdempotencyRecords != that.IdempotencyRecords {
 		return false
 	}
-	if this.Tombstones != that.Tombstones {
-		return false
-	}
-	if !this.UsedIds.EqualVT(that.UsedIds) {
+	if this.LastRequestMs != that.LastRequestMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -645,20 +641,10 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UsedIds != nil {
-		size, err := m.UsedIds.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.LastRequestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequestMs))
 		i--
-		dAtA[i] = 0x5a
-	}
-	if m.Tombstones != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
-		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x60
 	}
 	if m.IdempotencyRecords != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdempotencyRecords))
@@ -993,12 +979,8 @@ func (m *BaseReport) SizeVT() (n int) {
 	if m.IdempotencyRecords != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdempotencyRecords))
 	}
-	if m.Tombstones != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
-	}
-	if m.UsedIds != nil {
-		l = m.UsedIds.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.LastRequestMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRequestMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1792,11 +1774,11 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequestMs", wireType)
 			}
-			m.Tombstones = 0
+			m.LastRequestMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1806,47 +1788,11 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Tombstones |= uint64(b&0x7F) << shift
+				m.LastRequestMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UsedIds", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.UsedIds == nil {
-				m.UsedIds = &UsedIds{}
-			}
-			if err := m.UsedIds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

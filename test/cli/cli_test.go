@@ -13,8 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // shell runs commands in a directory of its own.
@@ -70,8 +72,9 @@ func records(s shell) {
 	s.fails("put notes title=keyless", `invalid: .*"id"`)
 	s.fails("get notes 1", `neither NAME=VALUE nor`)
 
-	once := s.ok("put notes id=2 --if-absent --request-id mine", `version \d+`)
-	s.ok("put notes id=2 --if-absent --request-id mine", once)
+	again := "put notes id=2 --if-absent --request-id " + schema.RequestID(client.NewRequestID()).String()
+	once := s.ok(again, `version \d+`)
+	s.ok(again, once)
 	cursor := s.ok("scan notes --limit 1", `1 row; for more, add --cursor (\S+)\)`)
 	s.ok("scan notes --cursor "+cursor, `\(1 row\)`)
 	s.ok("delete notes id=1", `Committed`)

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"encoding/hex"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -10,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 func TestTriesThatComeAfterTheirResultsHaveExpiredUndoNothing(t *testing.T) {
@@ -27,17 +27,17 @@ func TestTriesThatComeAfterTheirResultsHaveExpiredUndoNothing(t *testing.T) {
 		return regexp.MustCompile(`ledgerline_request_ids\S* [1-9]`).MatchString(metrics)
 	}
 	const put = `{"record": {"id": %d}, "request_id": %q, "retry": %t}`
-	timestamped := hex.EncodeToString(client.NewRequestID())
-	send("put", http.StatusOK, put, 1, "mine", true)
-	send("put", http.StatusOK, put, 2, timestamped, false)
+	retried, once := schema.RequestID(client.NewRequestID()), schema.RequestID(client.NewRequestID())
+	send("put", http.StatusOK, put, 1, retried, true)
+	send("put", http.StatusOK, put, 2, once, false)
 	for id := 1; id <= 2; id++ {
 		send("delete", http.StatusOK, `{"key": {"id": %d}}`, id)
 	}
 	eventually(t, "results", kept)
 	eventually(t, "their expiry", func() bool { return !kept() })
 
-	send("put", http.StatusOK, put, 1, "mine", false)
-	send("put", http.StatusGatewayTimeout, put, 2, timestamped, true)
+	send("put", http.StatusBadRequest, put, 1, retried, false)
+	send("put", http.StatusGatewayTimeout, put, 2, once, true)
 	for id := 1; id <= 2; id++ {
 		send("get", http.StatusNotFound, `{"key": {"id": %d}}`, id)
 	}

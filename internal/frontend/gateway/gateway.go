@@ -22,6 +22,7 @@ import (
 // Host is what a gateway needs of the replica host.
 type Host interface {
 	View() *topology.View
+	ClusterTime() time.Time
 	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
 	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Missed(node api.NodeID)
@@ -53,6 +54,7 @@ func (l local) ID() api.NodeID                { return l.Node }
 func (l local) View() *topology.View          { return l.Host.View() }
 func (l local) Missed(node api.NodeID)        { l.Host.Missed(node) }
 func (l local) Detoured(node api.NodeID) bool { return l.Host.Detoured(node) }
+func (l local) ClusterTime() time.Time        { return l.Host.ClusterTime() }
 
 // Submit charges and counts a request as a client session would.
 func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply)) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // failing is a Backend whose calls all fail alike. The calls that succeed are
@@ -85,10 +84,10 @@ func TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite(t *testing.T) {
 	handler := New(&failing{})
 	for request, fields := range map[string]string{"PUT t": `"key":["id"],`, "DELETE t": "", "PUT t/indexes/x": `"partition":["a"],`, "DELETE t/indexes/x": ""} {
 		method, path, _ := strings.Cut(request, " ")
-		body := fmt.Sprintf(`{%s"request_id":%q}`, fields, strings.Repeat("r", schema.MaxRequestIDBytes+1))
+		body := fmt.Sprintf(`{%s"request_id":%q}`, fields, "order-17")
 		w := httptest.NewRecorder()
 		handler.ServeHTTP(w, httptest.NewRequest(method, "/v1/tables/"+path, strings.NewReader(body)))
-		if w.Code != 400 || !strings.Contains(w.Body.String(), "request_id is too long") {
+		if w.Code != 400 || !strings.Contains(w.Body.String(), "UUID of version 7") {
 			t.Errorf("%s: got %d %s", request, w.Code, w.Body)
 		}
 	}

@@ -24,10 +24,8 @@ func (c change) id() (uint64, error) {
 	if c.RequestID == "" {
 		return 0, nil
 	}
-	if len(c.RequestID) > schema.MaxRequestIDBytes {
-		return 0, invalid("request_id is too long: it may have at most %d bytes", schema.MaxRequestIDBytes)
-	}
-	return max(schema.Hash([]byte(c.RequestID)), 1), nil
+	id, err := schema.ParseRequestID([]byte(c.RequestID))
+	return max(schema.Hash(id[:]), 1), err
 }
 
 type tableBody struct {

@@ -110,17 +110,15 @@ func (s scrape) table(t *api.Table, reports []*wire.Report) {
 	if len(reports) == 0 {
 		return
 	}
-	var rows, logBytes, results, tombstones uint64
+	var rows, logBytes, results uint64
 	for _, r := range reports {
 		rows += r.Base.GetRows()
 		logBytes += r.Base.GetLogBytes()
 		results += r.Base.GetIdempotencyRecords()
-		tombstones += r.Base.GetTombstones()
 	}
 	labels := prometheus.Labels{"table": t.Name}
 	s.gauge("table_rows", "Records in led shards.", float64(rows), labels)
 	s.gauge("request_ids", "Writes whose results led shards keep for retries.", float64(results), labels)
-	s.gauge("request_tombstones", "Retried writes that led shards remember for good, since their ids have no timestamp.", float64(tombstones), labels)
 	s.gauge("change_log_bytes", "Changes that led shards keep for indexes that have yet to take them.", float64(logBytes), labels)
 }
 

@@ -123,6 +123,9 @@ func Write(call Call, req *api.WriteRequest, reply *api.WriteReply, err error) *
 	op.Key, op.Fields, op.Remove = Decode(req.Key), Decode(req.Fields), req.Remove
 	op.RequestID, op.Retry = fmt.Sprintf("%x", req.RequestId), req.Retry
 	op.IfVersion, op.IfAbsent = req.IfVersion, req.IfAbsent
+	if op.Failure == Invalid && Untimely(op.Message) {
+		op.Failure = Unavailable // This try wrote nothing, and that is no verdict on the record.
+	}
 	if err == nil {
 		op.Version, op.Token = reply.Version, reply.Token
 		if len(reply.Record) > 0 && op.Kind != KindDelete {
@@ -131,6 +134,9 @@ func Write(call Call, req *api.WriteRequest, reply *api.WriteReply, err error) *
 	}
 	return op
 }
+
+// Untimely reports whether an error's message refuses a try for the time in its request id.
+func Untimely(message string) bool { return strings.HasPrefix(message, "the time in the request id") }
 
 // Get records a read by key.
 func Get(call Call, req *api.GetRequest, reply *api.GetReply, err error) *Op {

@@ -60,7 +60,7 @@ func (c *client) recordedCall(shard api.ShardID, req *wire.Request, record recor
 	write := req.GetWrite()
 	k.Call = router.Call{
 		Request: k, Shard: shard, Timeout: timeout + margin, Margin: margin, Hedge: k.request.AnyReplica && write == nil,
-		Write: write != nil, RequestID: write.GetRequestId(), Retry: write.GetRetry(), First: c.first,
+		Write: write != nil, Retry: write.GetRetry(), First: c.first,
 	}
 	// Starting at any replica is how a client finds leaders that are cut off.
 	if members := c.view.Shard(shard).GetMembers(); k.First == 0 && len(members) > 0 && (!c.called[shard] || c.chance(10)) {

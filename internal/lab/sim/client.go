@@ -32,8 +32,6 @@ type client struct {
 	first api.NodeID
 	// lastTry is the try that was last answered, or else the failure of the last call.
 	lastTry *history.Op
-	// retried holds the request ids under which it has made a retry.
-	retried map[string]bool
 	// firstRetry holds when each write was first sent as a retry, whatever became of that try.
 	firstRetry map[writeID]time.Duration
 
@@ -43,7 +41,7 @@ type client struct {
 }
 
 func (w *world) newClient(name string) *client {
-	return &client{world: w, name: name, retried: map[string]bool{}, firstRetry: map[writeID]time.Duration{}, called: map[api.ShardID]bool{}}
+	return &client{world: w, name: name, firstRetry: map[writeID]time.Duration{}, called: map[api.ShardID]bool{}}
 }
 
 func asRefusal(err error) (refusal *api.Error) {

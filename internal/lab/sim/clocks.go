@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
+)
 
 // maxDrift is how much faster than another a monotonic clock may run, in percent. Both kinds of lease allow for
 // exactly this. No clock runs slow, since a page's lag, which is measured in true time, allows for nothing.
@@ -15,7 +19,21 @@ func (w *world) drawDrift() time.Duration {
 
 // Now and Wall make a process a sched.Clock.
 func (p *process) Now() time.Duration { return (p.now - p.startedAt) * (100 + p.drift) / 100 }
-func (p *process) Wall() time.Time    { return time.Unix(1e9, 0).Add(p.now + p.machine.wallError) }
+func (p *process) Wall() time.Time    { return p.trueTime().Add(p.machine.wallError) }
+
+func (w *world) trueTime() time.Time { return time.Unix(1e9, 0).Add(w.now) }
+
+// medianTime is that of the machines that run.
+func (w *world) medianTime() time.Time {
+	var walls []time.Time
+	for _, p := range w.processes() {
+		walls = append(walls, p.Wall())
+	}
+	if len(walls) == 0 {
+		return w.trueTime()
+	}
+	return clustertime.Median(walls)
+}
 
 // whenNowIs returns the first instant of the schedule at which Now has reached a reading.
 func (p *process) whenNowIs(reading time.Duration) time.Duration {

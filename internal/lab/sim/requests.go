@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,20 +11,22 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// requestID draws an id for the latest write. With a short retention any retry may
-// come too late, which is safe only if the id is timestamped. The clock may be well off.
+// requestID draws an id for the latest write, as bytes or as text. The caller's clock may be a little off, or well off.
 func (l *workload) requestID() []byte {
-	if l.retention == 0 && l.chance(50) {
-		return l.ownID()
+	// A caller that is ahead of most machines is refused, whoever is right. So callers do not lead them by chance.
+	wall := l.trueTime()
+	if median := l.medianTime(); median.Before(wall) {
+		wall = median
 	}
-	wall := time.Unix(1e9, 0).Add(l.now)
-	if l.chance(5) {
-		wall = wall.Add(oneOf[time.Duration](l.schedule, -1, 1) * l.upTo(time.Hour))
+	if !l.calm && l.chance(5) {
+		wall = wall.Add(oneOf[time.Duration](l.schedule, -1, 1) * l.upTo(oneOf(l.schedule, 5*time.Second, time.Hour)))
 	}
-	return schema.TimestampedID(uint64(wall.UnixMicro()), uint64(l.stamps))
+	id := schema.NewRequestID(wall, uint64(l.stamps))
+	if l.chance(50) {
+		return []byte(id.String())
+	}
+	return id.Bytes()
 }
-
-func (l *workload) ownID() []byte { return fmt.Append(nil, l.stamps) }
 
 // writeID is the same for the tries of one write.
 type writeID struct {
@@ -54,28 +56,28 @@ func (c *client) loggedSince(try *api.WriteRequest, sent time.Duration) time.Dur
 
 // recordTry records one try of a write. It is hopeless if the shard no longer knows enough to answer it.
 func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.WriteReply, err error) (op *history.Op, hopeless bool) {
-	if req.Retry {
-		c.retried[string(req.RequestId)] = true
+	if message := asRefusal(err).GetMessage(); history.Untimely(message) && !c.mayBeUntimely(req, message) {
+		c.fail("a request id that was in time was refused: %s", message)
 	}
-	switch refusal := asRefusal(err); {
-	case refusal != nil && req.Retry && !refusal.Logged:
+	if refusal := asRefusal(err); refusal != nil && req.Retry && !refusal.Logged {
 		err, hopeless = errNoReply, refusal.Code == api.Error_INVALID // It says nothing of the earlier tries.
-	case c.maxTombstones > 0 && strings.Contains(refusal.GetMessage(), "too old"):
-		err = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message) // So few tombstones are kept that even a first try can be.
-	case strings.Contains(refusal.GetMessage(), "dropped and created again") && c.mayBeInherited(req):
-		err = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message) // It is no verdict on the record.
-	case err == nil && c.retention > 0 && req.Op == api.WriteRequest_UPDATE && len(reply.Record) == 0:
-		err, hopeless = errNoReply, true // A tombstone has no record, and the checker needs it.
 	}
 	op = history.Write(call, req, reply, err)
 	c.record(op)
 	return op, hopeless
 }
 
-// mayBeInherited reports whether a table may refuse a try for what an earlier one of its name did. A write
-// that was never retried must get through, unless so few tombstones are kept that their digest is vague.
-func (c *client) mayBeInherited(req *api.WriteRequest) bool {
-	return req.Table == trials && (c.retried[string(req.RequestId)] || c.maxTombstones > 0)
+// mayBeUntimely reports whether a shard can have had the reason that it gives to refuse the time in a request id.
+func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
+	drawn := time.UnixMilli(must(schema.ParseRequestID(req.RequestId)).Millis())
+	wrongClocks := slices.ContainsFunc(c.machines, func(m *machine) bool { return m.wallError != 0 })
+	switch {
+	case strings.Contains(reason, "is ahead"):
+		return wrongClocks || drawn.Sub(c.trueTime()) > schema.MaxClockLead-time.Second
+	case strings.Contains(reason, "created again"):
+		return req.Table == trials && (wrongClocks || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
+	}
+	return c.retention > 0 || c.now > 10*time.Minute
 }
 
 // misbehave makes a write to which something befalls that request ids are there for.
@@ -83,26 +85,12 @@ func (l *workload) misbehave(c *client, done func()) {
 	req := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder())
 	switch l.rand.IntN(3) {
 	case 0: // The first try is held up, and its retry overtakes it.
-		own := l.chance(50)
-		if own {
-			req.RequestId = l.ownID()
-		}
-		release := l.holdUp(c, req.CloneVT())
+		l.holdUp(c, req.CloneVT())
 		req.Retry = true
-		if own && l.retention > 0 {
-			// Such an id is safe only if a retry is answered before the first try's result expires. An outage can outlast that.
-			c.write(req, func(*api.WriteReply) {
-				release()
-				done()
-			})
-			return
-		}
-		release()
 	case 1: // A retry is held up, and the first try is answered after all.
 		late := req.CloneVT()
 		late.Retry = true
-		release := l.holdUp(c, late)
-		release()
+		l.holdUp(c, late)
 	default: // Another write has the same id, and may come while the first is in flight.
 		other := l.newWrite(oneOf(l.schedule, api.WriteRequest_PUT, api.WriteRequest_UPDATE, api.WriteRequest_DELETE),
 			orders, history.Decode(req.Fields).Pick("id"), l.anyOrder())
@@ -113,15 +101,14 @@ func (l *workload) misbehave(c *client, done func()) {
 	c.write(req, func(*api.WriteReply) { done() })
 }
 
-// holdUp sends one try, which arrives up to several short retentions after its release. Nobody waits for its answer.
-func (l *workload) holdUp(c *client, req *api.WriteRequest) (release func()) {
+// holdUp sends one try, which arrives when a short retention has passed several times. Nobody waits for its answer.
+func (l *workload) holdUp(c *client, req *api.WriteRequest) {
 	l.running++
 	sent := history.Call{Client: c.name, Sent: l.now, Done: l.now}
 	c.recordTry(sent, req, nil, errNoReply)
-	arrive := func() {
+	l.after(between(l.schedule, 0, longest), func() {
 		table := l.view.TableNamed(req.Table)
 		shard := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.call(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, func(history.Call, *wire.Reply, error) { l.running-- })
-	}
-	return func() { l.after(between(l.schedule, 0, longest), arrive) }
+	})
 }

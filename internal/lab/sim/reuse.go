@@ -100,9 +100,11 @@ func (r *reuser) createTable(done func()) {
 	if r.dropping {
 		create.Shards++
 	}
+	r.trialCreated = time.Time{}
 	r.change(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func(call history.Call) *history.Op {
 		return history.CreateTable(call, history.Table{Name: trials, Key: create.Key}, nil)
 	}, func() {
+		r.trialCreated = r.trueTime()
 		for _, send := range r.heldUp {
 			r.running++
 			r.after(r.upTo(time.Second), send)

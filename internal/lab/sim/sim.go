@@ -83,6 +83,9 @@ func (s *Stats) Add(t Stats) {
 
 // world is one schedule's cluster, with everything around it.
 type world struct {
+	// trialCreated is when the table whose name is reused was last created. It is zero while that is under way.
+	trialCreated time.Time
+
 	*schedule
 	settings
 	machines []*machine
@@ -176,9 +179,8 @@ type settings struct {
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
 	checks consistency.Options
-	// With a short retention, results expire and tombstones are dropped while tries are held up.
-	retention     time.Duration
-	maxTombstones uint64
+	// With a short retention, results expire while tries are held up.
+	retention time.Duration
 }
 
 // Run plays the schedule of a seed.
@@ -201,7 +203,6 @@ func Run(seed uint64, trace Trace) (result Result) {
 		proxyAbove:         oneOf(s, 0, 0, 1),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
-		maxTombstones:      oneOf[uint64](s, 0, 2),
 		upgrading:          s.chance(20),
 		succession:         s.chance(8) && aimOf(seed) == nil,
 		checks:             consistency.Options{Interval: oneOf(s, 0, 0, 0, 3*time.Second), SpanBytes: oneOf(s, 0, 4<<10)},

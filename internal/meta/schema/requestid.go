@@ -2,46 +2,53 @@ package schema
 
 import (
 	"encoding/binary"
-	"encoding/hex"
+	"time"
+
+	"github.com/google/uuid"
 )
 
-// A request id may be any bytes. One that our clients draw is timestamped:
-//
-//	0xFF, the time in microseconds (7 bytes), 5 random bytes, "LL1"
-//
-// Such ids rise, and sort above all text, so a shard seldom needs a read to know
-// that one is new. And it can remember which of them it has forgotten as a few
-// spans of time. No answer depends on the time being right.
-const (
-	timestampedBytes = 16
-	timestampedFirst = 0xFF
-	timestampedLast  = "LL1"
-)
+// MaxClockLead is how far the time in a request id may be ahead of the cluster's.
+// It is short because the name of a dropped table is not free until the time in its last id has come.
+const MaxClockLead = 15 * time.Second
 
-// TimestampedID makes a request id. It uses 40 bits of random.
-func TimestampedID(micros, random uint64) []byte {
-	id := binary.BigEndian.AppendUint64(make([]byte, 0, timestampedBytes), timestampedFirst<<56|micros)
-	id = binary.BigEndian.AppendUint64(id, random<<24)
-	copy(id[timestampedBytes-len(timestampedLast):], timestampedLast)
+const uuidTextBytes = 36
+
+// RequestID names a write, so that it takes effect once. It is a UUID of version 7 (RFC 9562), which begins
+// with a time. A shard can therefore say in a few numbers which ids it has forgotten, and refuse those.
+type RequestID uuid.UUID
+
+// NewRequestID makes an id of a time and 62 random bits.
+func NewRequestID(now time.Time, random uint64) (id RequestID) {
+	const version, variant = 7 << 12, 2 << 62
+	// The fraction of the millisecond makes one caller's ids rise (method 3 of the RFC).
+	fraction := uint64(now.Nanosecond()%1e6) << 12 / 1e6
+	binary.BigEndian.PutUint64(id[:], uint64(now.UnixMilli())<<16|version|fraction)
+	binary.BigEndian.PutUint64(id[8:], variant|random&(1<<62-1))
 	return id
 }
 
-// Timestamp returns the time in a canonical request id, if it has one.
-func Timestamp(id []byte) (micros uint64, ok bool) {
-	if len(id) != timestampedBytes || id[0] != timestampedFirst || string(id[timestampedBytes-len(timestampedLast):]) != timestampedLast {
-		return 0, false
+// ParseRequestID takes a UUID's 16 bytes, or its text.
+func ParseRequestID(given []byte) (RequestID, error) {
+	var (
+		id  uuid.UUID
+		err error
+	)
+	if len(given) == len(id) {
+		id = uuid.UUID(given)
+	} else {
+		id, err = uuid.ParseBytes(given)
 	}
-	return binary.BigEndian.Uint64(id) &^ (timestampedFirst << 56), true
+	if err != nil || len(given) > uuidTextBytes || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
+		return RequestID{}, invalid("request_id must be a UUID of version 7, made when the write is first sent, such as 019b8e2f-6c4a-7d21-9f3b-5a0c7e14d862: " +
+			"use client.NewRequestID() in Go, ledgerline.new_request_id() or uuid.uuid7() in Python, or `uuidgen -7`")
+	}
+	return RequestID(id), nil
 }
 
-// CanonicalID returns a request id as it is, unless it is a timestamped one in hexadecimal, as JSON carries it.
-func CanonicalID(id []byte) []byte {
-	if len(id) != hex.EncodedLen(timestampedBytes) || id[0]|0x20 != 'f' {
-		return id
-	}
-	decoded, _ := hex.AppendDecode(nil, id) // What is not hexadecimal comes out too short.
-	if _, ok := Timestamp(decoded); ok {
-		return decoded
-	}
-	return id
-}
+// Millis returns the time in the id, in milliseconds since 1970.
+func (id RequestID) Millis() int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }
+
+// Bytes returns the id as a request carries it.
+func (id RequestID) Bytes() []byte { return id[:] }
+
+func (id RequestID) String() string { return uuid.UUID(id).String() }

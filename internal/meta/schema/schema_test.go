@@ -74,7 +74,7 @@ func TestBadWritesAreNamed(t *testing.T) {
 		"cannot change":        {Op: update, Key: key, Fields: doc(`{"id":2}`)},
 		"remove the key":       {Op: update, Key: key, Remove: []string{"id"}},
 		"both set and remove":  {Op: update, Key: key, Fields: doc(`{"a":2}`), Remove: []string{"b", "a"}},
-		"request_id is too":    {Fields: key, RequestId: make([]byte, MaxRequestIDBytes+1)},
+		"UUID of version 7":    {Fields: key, RequestId: make([]byte, 16)},
 		"retry needs":          {Fields: key, Retry: true},
 		"cannot both hold":     {Fields: key, IfAbsent: true, IfVersion: new(api.LSN(1))},
 		"unknown op":           {Op: 9},

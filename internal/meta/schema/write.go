@@ -12,8 +12,6 @@ import (
 const (
 	// MaxKeyBytes bounds a record's encoded key.
 	MaxKeyBytes = 2 << 10
-	// MaxRequestIDBytes bounds a request id.
-	MaxRequestIDBytes = 128
 
 	maxRemovedFields = 1000
 	// scratchBytes holds most keys, which are built on the stack and then copied.
@@ -98,12 +96,15 @@ func CheckWrite(w *api.WriteRequest) error {
 		return invalid("the write is empty")
 	case len(w.ProtoReflect().GetUnknown()) > 0:
 		return invalid("the write asks for something that this version of Ledgerline does not know")
-	case len(w.RequestId) > MaxRequestIDBytes:
-		return invalid("request_id is too long: it may have at most %d bytes", MaxRequestIDBytes)
 	case w.Retry && len(w.RequestId) == 0:
 		return invalid("retry needs the request_id of the earlier try")
 	case w.IfAbsent && w.IfVersion != nil:
 		return invalid("if_absent and if_version cannot both hold: give one")
+	}
+	if len(w.RequestId) > 0 {
+		if _, err := ParseRequestID(w.RequestId); err != nil {
+			return err
+		}
 	}
 	switch w.Op {
 	case api.WriteRequest_PUT:

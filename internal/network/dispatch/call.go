@@ -165,7 +165,7 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Write != nil, RequestID: k.request.Write.GetRequestId(), Retry: retry,
+		Write: k.request.Write != nil, Retry: retry,
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -12,6 +13,8 @@ type Local interface {
 	ID() api.NodeID
 	// View returns the node's copy of the catalog, which the dispatcher's follows.
 	View() *topology.View
+	// ClusterTime goes into the request ids that the dispatcher draws.
+	ClusterTime() time.Time
 	// Submit keeps the request, and calls respond once. It must not block, and nor does respond.
 	Submit(req *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply))
 	// Missed has the node look for a detour to another, and Detoured reports whether it has one.

@@ -21,6 +21,7 @@ type forwardingNode struct {
 
 func (n *forwardingNode) ID() api.NodeID       { return 1 }
 func (n *forwardingNode) View() *topology.View { return n.view }
+func (*forwardingNode) ClusterTime() time.Time { return time.Now() }
 
 func (n *forwardingNode) Missed(api.NodeID)        {}
 func (n *forwardingNode) Detoured(api.NodeID) bool { return false }

@@ -19,7 +19,7 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, ReturnRecord: req.ReturnRecord,
 	}
 	if len(own.RequestId) == 0 {
-		own.RequestId = NewRequestID()
+		own.RequestId = d.newRequestID()
 	}
 	k := d.newCall()
 	k.request.Write = own
@@ -30,7 +30,7 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 		}
 		key, err := schema.WriteKey(table, req)
 		if err != nil && req.Retry && schema.CheckWrite(req) == nil {
-			// An earlier try may have fitted a dropped table of this name. Any shard knows whether that one took it.
+			// An earlier try may have fitted a dropped table of this name. Any shard knows whether that one can have taken it.
 			return target{shard: table.Ranges[0].Shard}, nil
 		}
 		return recordShard(table, key), err
@@ -87,7 +87,10 @@ func recordShard(table *api.Table, key []byte) target {
 	return target{shard: schema.RecordShard(table, key)}
 }
 
-// NewRequestID returns a timestamped id for a write.
-func NewRequestID() []byte {
-	return schema.TimestampedID(uint64(time.Now().UnixMicro()), rand.Uint64())
+func (d *Dispatcher) newRequestID() []byte {
+	now := time.Now
+	if d.config.Local != nil {
+		now = d.config.Local.ClusterTime
+	}
+	return schema.NewRequestID(now(), rand.Uint64()).Bytes()
 }

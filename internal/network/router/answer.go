@@ -6,17 +6,15 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // A write is in doubt while any of its tries may have taken effect, or yet may: one that is still out, one
-// whose connection broke, one that the shard could not decide, or one that the caller sent earlier. Three rules follow.
+// whose connection broke, one that the shard could not decide, or one that the caller sent earlier. Two rules follow.
 //
 //   - Every further try is marked as a retry, which makes the shard log even a refusal (send, in call.go).
 //   - Only a logged result ends it. Any other refusal speaks of its own try alone, and is told as "outcome unknown" (settles, and Router.end).
-//   - Unless its id is timestamped, that must be a retry's result (needsTombstone).
 //
-// Doubt can also pass, when every try has been refused. The write is then a first try again (mayRefuseOnlyRetries).
+// Doubt can also pass, when every try has been refused. The write is then a first try again.
 
 const (
 	// freeRedirects is how many hints a call follows at once. More mean that replicas name each other, as in a handover.
@@ -53,10 +51,10 @@ func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 		}
 		anyReplicaSaysSo := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
 		fromLeader := a.Node == rt.leader || !a.Follower && a.Leader == 0 && !anyReplicaSaysSo
-		if r.settles(c, try, a.Err, fromLeader) {
+		if r.settles(c, a.Err, fromLeader) {
 			r.end(c, a.Err)
 		} else if a.Err != nil && !a.Err.Logged {
-			r.pause(c, try, a.Err, fromLeader)
+			r.pause(c, a.Err, fromLeader)
 		}
 		if fromLeader {
 			r.confirmLeader(rt, a.Node)
@@ -104,13 +102,9 @@ func (c *Call) take(node, via api.NodeID) (t Try) {
 }
 
 // settles reports whether an answer other than a redirect ends the call.
-func (r *Router) settles(c *Call, try Try, err *api.Error, fromLeader bool) bool {
+func (r *Router) settles(c *Call, err *api.Error, fromLeader bool) bool {
 	switch {
 	case err == nil || err.Logged:
-		if !try.Retry && c.needsTombstone() {
-			c.inDoubt = true
-			return false
-		}
 		return true
 	case err.Code == api.Error_OUTCOME_UNKNOWN:
 		c.inDoubt = true
@@ -120,37 +114,16 @@ func (r *Router) settles(c *Call, try Try, err *api.Error, fromLeader bool) bool
 	case c.InDoubt():
 		c.refusals++
 		return c.refusals > maxRefusals
-	case mayRefuseOnlyRetries(try, err):
-		return false
 	case err.Code == api.Error_INDEX_NOT_READY:
 		r.cluster.RefreshView() // The index may have been built anew.
 	}
 	return true
 }
 
-// mayRefuseOnlyRetries reports whether a try may have been refused just for being marked as a retry, as one whose
-// id is too old is. That is no verdict on the write, so the caller never gets it as one.
-func mayRefuseOnlyRetries(try Try, err *api.Error) bool {
-	return try.Retry && err.Code == api.Error_INVALID
-}
-
-// needsTombstone reports whether a write whose first try has a result must still have a retry answered. Another
-// retry may be held up until that result has expired, and unless its id is timestamped only a tombstone can stop it then.
-func (c *Call) needsTombstone() bool {
-	if !c.InDoubt() {
-		return false
-	}
-	_, timestamped := schema.Timestamp(schema.CanonicalID(c.RequestID))
-	return !timestamped
-}
-
 // pause follows a refusal that may pass. It keeps the call from the leader for a time that grows to at most 200 ms.
-func (r *Router) pause(c *Call, try Try, refusal *api.Error, fromLeader bool) {
+func (r *Router) pause(c *Call, refusal *api.Error, fromLeader bool) {
 	const pausesPerDoubling, maxDoublings = 4, 3
-	switch {
-	case mayRefuseOnlyRetries(try, refusal):
-		c.setback = api.Errorf(api.Error_UNAVAILABLE, "%s", refusal.Message)
-	case c.Write || refusal.Code != api.Error_OUTCOME_UNKNOWN:
+	if c.Write || refusal.Code != api.Error_OUTCOME_UNKNOWN {
 		c.setback = refusal
 	}
 	if fromLeader {

@@ -35,9 +35,8 @@ type Call struct {
 	// Timeout bounds the call. Shards are told to give up sooner by Margin, so that their reasons arrive in time.
 	Timeout, Margin time.Duration
 
-	// Write marks a client's write, which takes effect once under its RequestID.
-	Write     bool
-	RequestID []byte
+	// Write marks a client's write, which takes effect once under its request id.
+	Write bool
 	// Retry says that the caller may have sent the write before.
 	Retry bool
 

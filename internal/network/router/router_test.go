@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -180,23 +179,15 @@ func TestAFollowersAnswerDoesNotMakeItTheLeader(t *testing.T) {
 	}
 }
 
-func TestAFirstTrysResultDoesNotEndAWriteWhoseRetryIsStillOut(t *testing.T) {
+func TestAFirstTrysResultEndsAWriteWhoseRetryIsStillOut(t *testing.T) {
 	for _, result := range []*api.Error{nil, {Code: api.Error_DUPLICATE, Logged: true}} {
-		for id, ends := range map[string]bool{"the caller's own": false, string(schema.TimestampedID(1, 2)): true} {
-			d := newDriver(t)
-			r := d.start(Call{Write: true, RequestID: []byte(id)})
-			d.tick()
-			tries := d.expect(1, 2, 3)
-			d.answer(tries[0], result)
-			if r.done != ends || tries[0].Retry || !tries[1].Retry {
-				t.Fatalf("under id %q, the first try's result %v: ended %t", id, result, r.done)
-			}
-			if !ends {
-				d.answer(d.expect(1)[0], result)
-			}
-			if !r.done || r.err != result {
-				t.Errorf("under id %q, the retry's result %v gave %v", id, result, r.err)
-			}
+		d := newDriver(t)
+		r := d.start(Call{Write: true})
+		d.tick()
+		tries := d.expect(1, 2, 3)
+		d.answer(tries[0], result)
+		if !r.done || r.err != result || tries[0].Retry || !tries[1].Retry {
+			t.Errorf("the first try's result %v: ended %t, with %v", result, r.done, r.err)
 		}
 	}
 }
@@ -226,35 +217,6 @@ func TestAForwardedWriteIsARetryAndStaysInDoubt(t *testing.T) {
 	d.Abort(&r.Call, r.TimedOut())
 	if tries[0].Node != 1 || !tries[0].Retry || r.err.GetCode() != api.Error_OUTCOME_UNKNOWN {
 		t.Errorf("sent %+v, and ended with %v", tries[0].Try, r.err)
-	}
-}
-
-// A probe's tries are marked as retries, and a shard refuses a retry whose id is too old, though it would take a first try.
-func TestAWriteIsNotRefusedForAMarkThatTurnsOutNeedless(t *testing.T) {
-	tooOld := api.Errorf(api.Error_INVALID, "the request id is too old")
-	for name, order := range map[string][]int{"while in doubt": {2, 0, 1}, "once the doubt has passed": {0, 1, 2}} {
-		for _, timesOut := range []bool{false, true} {
-			d := newDriver(t)
-			r := d.start(Call{Write: true})
-			d.tick()
-			tries := d.expect(1, 2, 3)
-			for _, i := range order {
-				d.answer(tries[i], []*api.Error{notLeader(0), notLeader(0), tooOld}[i])
-			}
-			if timesOut {
-				d.Abort(&r.Call, r.TimedOut())
-				if r.err.GetCode() != api.Error_UNAVAILABLE {
-					t.Errorf("refused %s, and then out of time: got %v", name, r.err)
-				}
-				continue
-			}
-			for len(d.sent) == 0 && !r.done {
-				d.tick()
-			}
-			if next := d.take(); r.done || next[0].Node != 3 || next[0].Retry {
-				t.Errorf("refused %s: ended with %v, or went on with %v", name, r.err, next)
-			}
-		}
 	}
 }
 

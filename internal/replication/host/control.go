@@ -185,6 +185,9 @@ func (c *control) After(d time.Duration, f func()) { c.lane.After(d, f) }
 func (c *control) Offload(work, done func())       { c.lane.Offload(work, done) }
 func (c *control) Reports() ([]*wire.Report, int)  { return c.host.Reports() }
 
+func (c *control) ClusterTime() time.Time        { return c.host.ClusterTime() }
+func (c *control) SetClusterTime(told time.Time) { c.host.clusterTime.Set(told, c.Now()) }
+
 func (c *control) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	c.caller.Call(0, to, req, timeout, done)
 }

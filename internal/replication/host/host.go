@@ -28,6 +28,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/detour"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
@@ -116,6 +117,7 @@ type Host struct {
 	endpoints []*endpoint // the control lane's, then the workers'
 	offloads  sync.WaitGroup
 
+	clusterTime      clustertime.Clock
 	terms            replica.Terms
 	counters         replica.Counters
 	refused, dropped atomic.Uint64
@@ -286,6 +288,9 @@ func (h *Host) Damage() *api.Damage {
 
 // Disk returns how much space the node has, or nil.
 func (h *Host) Disk() *api.Disk { return h.cfg.Disk() }
+
+// ClusterTime returns the time of day by most nodes' clocks.
+func (h *Host) ClusterTime() time.Time { return h.clusterTime.Read(h.cfg.Clock) }
 
 // View returns the node's copy of the catalog.
 func (h *Host) View() *topology.View { return h.view.Load() }

@@ -40,7 +40,7 @@ func newWorker(h *Host) *worker {
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.control.firstRun, Incarnation: h.control.meta.Incarnation,
 		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
-		Lane: w.lane, Caller: w.caller,
+		Lane: w.lane, Caller: w.caller, ClusterTime: h.ClusterTime,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold, CutOff: h.cutOff.Load,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), Applying: h.cfg.Applying, Checks: h.cfg.Checks,

@@ -270,6 +270,8 @@ func (e env) Rand() *rand.Rand     { return e.r.set.Lane.Rand() }
 func (e env) Log() *slog.Logger    { return e.r.logger }
 func (e env) View() *topology.View { return e.r.set.View() }
 
+func (e env) ClusterTime() time.Time { return e.r.set.ClusterTime() }
+
 func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
 	return e.r.set.Lane.RestAfter(account, took)
 }

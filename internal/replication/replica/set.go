@@ -32,6 +32,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -78,6 +79,8 @@ type Site struct {
 	Cold func() bool
 	// CutOff reports whether the node has peers, and hears none of them.
 	CutOff func() bool
+	// ClusterTime is that of shard.Env.
+	ClusterTime func() time.Time
 	// ChunkBytes is the size of a snapshot's pieces.
 	ChunkBytes int
 	Checks     consistency.Options

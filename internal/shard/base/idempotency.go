@@ -3,12 +3,19 @@ package base
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
+// A try can be held up for any length of time, in a socket, a proxy or a frozen node, and results cannot be
+// kept for ever. So a shard notes the times in the request ids whose results have expired, and refuses every
+// try of such a time that it has no result for. The time only names the id: no answer depends on its being right.
+//
 // The result of each write is kept under its request id, as an idempotency record, for at
 // least ten minutes. These are grouped in epochs, so that expiry is one range delete.
 // Time is counted in logged minutes, each of which a leader has really waited,
@@ -23,12 +30,59 @@ const (
 )
 
 // requestOf ties a request id to its record, whose latch orders all its tries.
-func requestOf(id, key []byte) []byte {
-	if len(id) == 0 {
+func requestOf(given, key []byte) []byte {
+	id, err := schema.ParseRequestID(given)
+	if err != nil { // The write has been checked, so it has none.
 		return nil
 	}
-	id = schema.CanonicalID(id)
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(id)+keyHashBytes), id...), schema.Hash(key))
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(id)+keyHashBytes), id[:]...), schema.Hash(key))
+}
+
+// millisOf returns the time in the id within what requestOf returned.
+func millisOf(request []byte) int64 { return schema.RequestID(request).Millis() }
+
+// untimely refuses a try that has no result, if another try of it may have had one. It also refuses an id from
+// a clock that is far ahead, which would expire before others drew ids of its time, and so have those refused.
+func (l *leader) untimely(request []byte) *api.Error {
+	if len(request) == 0 {
+		return nil
+	}
+	refuse := func(problem string, args ...any) *api.Error {
+		drawn := time.UnixMilli(millisOf(request)).UTC().Format(time.RFC3339Nano)
+		return api.Errorf(api.Error_INVALID, "the time in the request id, %s, %s. If the id is new, set the clock of the machine that drew it", drawn, fmt.Sprintf(problem, args...))
+	}
+	switch millis, now := millisOf(request), l.term.ClusterTime(); {
+	case spansHold(l.state.Expired, millis):
+		return refuse("is too old to tell whether another try has taken effect: read the record to find out")
+	case millis <= l.table.RequestsAfterMs:
+		return refuse("is too old for table %q, which may have been dropped and created again since: to write to the new one, use a new id", l.table.Name)
+	case millis > now.Add(schema.MaxClockLead).UnixMilli():
+		return refuse("is ahead of the cluster's, %s, by more than %v", now.UTC().Format(time.RFC3339), schema.MaxClockLead)
+	}
+	return nil
+}
+
+// lastRequestMillis returns the latest time in any request id that the shard has decided.
+func (m *machine) lastRequestMillis() (last int64) {
+	spans := slices.Clone(m.state.Expired)
+	for _, epoch := range m.state.Epochs {
+		spans = append(spans, epoch.Spans...)
+	}
+	for _, s := range spans {
+		last = max(last, s.Last)
+	}
+	return last
+}
+
+// repeat answers a try whose id has a result.
+func (l *leader) repeat(w *write, result *wire.IdempotencyRecord) {
+	if result.Fingerprint == schema.Fingerprint(w.WriteRequest) {
+		l.answer(w, result)
+		return
+	}
+	reused := api.Errorf(api.Error_INVALID, "the request id has been used for a different write to this record; give each write an id of its own")
+	reused.Logged = w.Retry
+	w.req.Fail(reused)
 }
 
 // resultOf returns the result of the commit that was just applied. It is valid until the next call.
@@ -56,19 +110,10 @@ func (m *machine) keepIdempotencyRecord(c *wire.Commit) {
 	epoch.Records++
 	m.key = idempotencyKey(m.key[:0], epoch.Number, request)
 	m.set(m.key, result)
-	if c.Retry || c.FutureId {
-		m.keepTombstone(request, result)
-	}
-	micros, timestamped := timestampOf(request)
-	switch {
-	case !timestamped:
-		epoch.OwnIds++
-	case !c.FutureId:
-		epoch.Spans = wire.AddSpan(epoch.Spans, micros, micros)
-	}
+	epoch.Spans = addSpan(epoch.Spans, millisOf(request), millisOf(request))
 }
 
-// idempotencyRecord returns what an earlier try came to, or nil. Our clients' ids rise
+// idempotencyRecord returns what an earlier try came to, or nil. Ids rise
 // with time, so a new one is usually known to be new without a read.
 func (m *machine) idempotencyRecord(request []byte) *wire.IdempotencyRecord {
 	for _, epoch := range m.state.Epochs {
@@ -80,7 +125,7 @@ func (m *machine) idempotencyRecord(request []byte) *wire.IdempotencyRecord {
 			return result
 		}
 	}
-	return m.tombstone(request)
+	return nil
 }
 
 func (m *machine) readIdempotencyRecord(key []byte) *wire.IdempotencyRecord {
@@ -103,15 +148,11 @@ func (m *machine) idempotencyRecords() (kept uint64) {
 // expireIdempotencyRecords logs each minute that passes while there are results.
 func (l *leader) expireIdempotencyRecords(now time.Duration) {
 	switch {
-	case l.idempotencyRecords() == 0 && !l.doubtsOwnIDs():
+	case l.idempotencyRecords() == 0:
 		l.agedAt = now
 	case now >= l.agedAt+l.options.Retention/minutesKept:
 		l.agedAt = now
 		l.propose(&wire.BaseCommand{Age: true}, nil)
-	}
-	if !l.droppingTombstones && l.state.Tombstones.SinceDrop >= l.options.MaxTombstones {
-		l.droppingTombstones = true
-		l.propose(&wire.BaseCommand{DropTombstones: true}, func(any) { l.droppingTombstones = false })
 	}
 }
 
@@ -126,7 +167,7 @@ func (m *machine) ageIdempotencyRecords() {
 	if len(epochs) > epochsKept {
 		m.space.DeleteRange(idempotencyKey(nil, epochs[0].Number, nil), idempotencyKey(nil, epochs[1].Number, nil))
 		for _, s := range epochs[0].Spans {
-			m.state.Expired = wire.AddSpan(m.state.Expired, s.First, s.Last)
+			m.state.Expired = addSpan(m.state.Expired, s.First, s.Last)
 		}
 		epochs = epochs[1:]
 	}

@@ -31,9 +31,6 @@ type leader struct {
 
 	scanners           map[api.BuildID]*scanner // by build
 	defining, trimming bool
-	droppingTombstones bool
-	// used is the digest of request ids that the catalog keeps of a dropped table. It is made once, after the fence.
-	used *wire.UsedIds
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -92,11 +89,9 @@ func (l *leader) Tick() {
 
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
-	r.Base.Tombstones = l.state.Tombstones.Permanent
-	if l.table.GetDropping() && l.used == nil {
-		l.used = l.usedIDs()
+	if l.table.GetDropping() {
+		r.Base.LastRequestMs = l.lastRequestMillis()
 	}
-	r.Base.UsedIds = l.used
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})
 	}

@@ -17,7 +17,7 @@
 //	machine.go, changelog.go, idempotency.go   the replicated state
 //	timelines.go  telling this shard's changes from any that it has lost
 //	checksum.go  the form in which replicas compare it
-//	tombstones.go, usedids.go   what keeps a late try from taking effect twice
+//	spans.go     the times of the request ids that it has forgotten
 //	reader.go    reads, on any replica
 //	leader.go    requests, and upkeep
 //	records.go   the records that the leader last used, in memory
@@ -53,13 +53,9 @@ import (
 const (
 	changePrefix      = 'c' // + the last LSN of a batch → its changes
 	tablePrefix       = 'd' // → api.Table
-	inheritedPrefix   = 'h' // → wire.UsedIds
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
 	timelinesPrefix   = 'l' // → wire.Timelines
 	recordPrefix      = 'r' // + key → wire.Stored
-
-	timestampedPrefix = 't' // + a request with a timestamped id → its tombstone, a wire.IdempotencyRecord
-	tombstonePrefix   = 'u' // + any other request → the same
 )
 
 // Options may be left zero.
@@ -72,19 +68,15 @@ type Options struct {
 	CacheBytes cache.Size
 	// Retention is how long a result is kept at least.
 	Retention time.Duration
-	// MaxTombstones is how many tombstones of timestamped ids are made between two drops.
-	MaxTombstones uint64
 }
 
 type machine struct {
-	id      api.ShardID
-	options Options
-	space   kv.Space
-	state   *wire.BaseState
-	table   *api.Table // nil until defined
-	builds  []*build
-	// inherited is nil unless a table of this name has been dropped.
-	inherited *wire.UsedIds
+	id        api.ShardID
+	options   Options
+	space     kv.Space
+	state     *wire.BaseState
+	table     *api.Table // nil until defined
+	builds    []*build
 	timelines wire.Timelines
 
 	// No change after this LSN has a mutation for the index shard. For a shard
@@ -119,11 +111,9 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
 	options.Retention = cmp.Or(options.Retention, defaultRetention)
-	options.MaxTombstones = cmp.Or(options.MaxTombstones, defaultMaxTombstones)
-	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{Tombstones: &wire.Tombstones{}}, lastMutation: map[api.ShardID]api.LSN{}}
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastMutation: map[api.ShardID]api.LSN{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
-	m.loadInherited()
 	m.loadTimelines()
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}
@@ -174,10 +164,6 @@ func (m *machine) Apply(data []byte) any {
 		m.trim(c.Trim)
 	case c.Age:
 		m.ageIdempotencyRecords()
-	case c.Tombstone != nil:
-		m.keepTombstone(c.Tombstone.Request, c.Tombstone.Result)
-	case c.DropTombstones:
-		m.dropTombstones()
 	default:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
@@ -229,10 +215,6 @@ func (m *machine) define(table *api.Table) {
 	if table.Version <= m.table.GetVersion() {
 		return
 	}
-	if m.table == nil && len(table.UsedIds) > 0 {
-		m.inherit(table.UsedIds)
-	}
-	table.UsedIds = nil
 	m.set([]byte{tablePrefix}, table)
 	m.adopt(table)
 }

@@ -28,6 +28,9 @@ type write struct {
 	key []byte
 	// A repair has an empty WriteRequest, and leaves its record as it is.
 	repair *wire.Repair
+	// misfit is why a retry has no key in this table. Its refusal is logged like any other, since
+	// its first try may reach a later table of this name, whose key it fits.
+	misfit *api.Error
 	attempt
 }
 
@@ -57,8 +60,8 @@ func (w *write) intend(e *wire.Mutation) {
 
 func (l *leader) write(req *shard.Request, op *api.WriteRequest) {
 	key, err := schema.WriteKey(l.table, op)
-	if err != nil && op.GetRetry() {
-		l.refuseMisfit(req, op, shard.AsError(err))
+	if err != nil && op.GetRetry() && schema.CheckWrite(op) == nil {
+		l.latch(&write{req: req, WriteRequest: op, misfit: shard.AsError(err)})
 		return
 	}
 	if err := l.owns(key, err); err != nil {
@@ -104,19 +107,16 @@ func (l *leader) begin(w *write) bool {
 	}
 	request := requestOf(w.RequestId, w.key)
 	if result := l.idempotencyRecord(request); result != nil {
-		return l.repeat(w, request, result)
-	}
-	if err := l.tooLate(request, w.Retry); err != nil {
-		w.req.Fail(err)
+		l.repeat(w, result)
 		return false
 	}
-	if err := l.usedBeforeDrop(request, w.Retry); err != nil {
+	if err := l.untimely(request); err != nil {
 		w.req.Fail(err)
 		return false
 	}
 	w.attempt = attempt{commit: &wire.Commit{
 		Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version,
-		Fingerprint: schema.Fingerprint(w.WriteRequest), Retry: w.Retry, FutureId: l.fromTheFuture(request),
+		Fingerprint: schema.Fingerprint(w.WriteRequest),
 	}}
 	refusal := l.evaluate(w)
 	if refusal != nil && !w.mustLog() {
@@ -151,6 +151,8 @@ func (w *write) mustLog() bool { return w.Retry && len(w.RequestId) > 0 }
 func (l *leader) evaluate(w *write) *api.Error {
 	old, c := l.read(w.key), w.commit
 	switch exists := old.Version != 0; {
+	case w.misfit != nil:
+		return w.misfit
 	case w.repair != nil:
 		return l.addRepair(w, old)
 	case w.IfAbsent && exists:
@@ -248,8 +250,6 @@ func (l *leader) abort(w *write, why *api.Error) {
 	if w.mustLog() && final(why) {
 		c.Request = w.commit.Request
 		c.Fingerprint = w.commit.Fingerprint
-		c.Retry = true
-		c.FutureId = w.commit.FutureId
 	}
 	w.commit = c
 	l.decide(w)
@@ -310,9 +310,6 @@ func (l *leader) decided(w *write, result any) {
 
 // answer gives a logged result, which needs no barrier.
 func (l *leader) answer(w *write, result *wire.IdempotencyRecord) {
-	if invariant.On && w.mustLog() {
-		invariant.Check(l.tombstone(requestOf(w.RequestId, w.key)) != nil, "no retry is answered until its result has a tombstone")
-	}
 	if result.Refusal != nil {
 		refusal := result.Refusal.CloneVT()
 		refusal.Logged = true

@@ -24,9 +24,6 @@ func (l *leader) tendTable(t *api.Table) {
 		l.change(func(e *edit) { l.tendDroppedTable(e, t) })
 		return
 	}
-	if len(t.UsedIds) > 0 && l.serves(t) {
-		l.change(func(e *edit) { e.table(t.Id).UsedIds = nil })
-	}
 	for _, x := range t.Indexes {
 		// One command for each build, so that placement sees the last one's shards.
 		l.change(func(e *edit) { l.tendBuild(e, l.ahead.Table(t.Id), x) })

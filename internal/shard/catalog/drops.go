@@ -124,8 +124,10 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	case t.GetDropping():
 		return notYet("the %s", l.roll.heard.pendingTableDrop(l.ahead, t))
 	// The next table inherits from a drop that has been applied.
-	case l.machine.view.TableNamed(table).GetDropping():
+	case t == nil && l.machine.view.TableNamed(table) != nil:
 		return notYet("the %s", pendingDrop(fmt.Sprintf("table %q", table), nil))
+	case t == nil && index == "":
+		return l.awaitRequestIDs(table)
 	// Base shards refuse duplicates for a failed build until they have logged its end.
 	case topology.Dropping(x), x.GetState() == api.Index_FAILED && len(x.Ranges) > 0:
 		return notYet("the %s", l.roll.heard.pendingIndexDrop(l.ahead, t, x))
@@ -152,7 +154,7 @@ func (l *leader) tendDroppedTable(e *edit, t *api.Table) {
 		return
 	}
 	l.term.Log().Info("table dropped", "table", t.Name)
-	l.bequeath(e, t)
+	e.dropped = l.dropped(t)
 	e.tables[t.Id] = nil
 	e.removeShards(t.Ranges)
 	for _, x := range t.Indexes {

@@ -32,8 +32,6 @@ type leader struct {
 	// The version that placement last saw, and when.
 	plannedVersion uint64
 	plannedAt      time.Duration
-	// No table has been dropped since lastDropAt.
-	lastDropAt time.Duration
 	// erasDue is when silent nodes are next told of the eras.
 	erasDue time.Duration
 }
@@ -48,7 +46,7 @@ type waiter struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		term: term, machine: m, ahead: m.view, last: &wire.LastIds{}, lastDropAt: term.Now(),
+		term: term, machine: m, ahead: m.view, last: &wire.LastIds{},
 		unapplied: map[uint64]*wire.AlterOutcome{}, roll: newRoll(term), samples: map[api.BuildID]*sample{},
 	}
 	if m.last != nil {

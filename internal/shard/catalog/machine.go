@@ -14,7 +14,7 @@
 //	roll.go, nodes.go         which nodes are up and what they report; joining, draining and replacing them
 //	alter.go                  an operator's changes, each once; see also apikeys.go, replicas.go and capacity.go
 //	builds.go, spreads.go     the states of a build, and its hot values
-//	drops.go, usedids.go      dropping tables and indexes, and the request ids that outlive a table
+//	drops.go, requestids.go   dropping tables and indexes, and the request ids that outlive a table
 //	members.go, giveup.go     moving replicas, and going on without lost ones
 //	format.go                 raising the cluster's data format
 //	status.go, problems.go    what an operator is told; see also damage.go
@@ -73,8 +73,6 @@ type machine struct {
 	// The space keeps outcomes in a ring, of which recorded is the next slot.
 	outcomes map[uint64]*wire.AlterOutcome
 	recorded uint64
-	// dropped has the number of each name's latest drop, while the space keeps its digest.
-	dropped map[string]uint32
 
 	// touches lists, oldest first, every object changed after version horizon.
 	touches []touch
@@ -95,7 +93,7 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 	saved := decode[wire.CatalogState](state)
 	m := &machine{
 		options: options, space: space, last: saved.Last, recorded: saved.Outcomes, horizon: saved.Version,
-		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{}, dropped: map[string]uint32{},
+		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{},
 	}
 	whole := &api.Delta{Cluster: saved.Cluster, Version: saved.Version, Format: saved.Format}
 	space.Scan([]byte{outcomeKey}, nil, false, func(key, value []byte) bool {
@@ -103,9 +101,6 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 		case outcomeKey:
 			o := decode[wire.AlterOutcome](value)
 			m.outcomes[o.RequestId] = o
-		case droppedKey:
-			d := decode[wire.DroppedTable](value)
-			m.dropped[d.Name] = d.Number
 		case apiKeyKey:
 			whole.ApiKeys = append(whole.ApiKeys, decode[api.APIKey](value))
 		case nodeKey:

@@ -11,7 +11,7 @@ import (
 )
 
 func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
-	reply := &wire.CatalogReply{}
+	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.clusterMillis()}
 	// A store that has been forgotten is not listened to, but does get the news.
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool

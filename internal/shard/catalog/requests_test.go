@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 func TestADifferentChangeUnderAUsedIDIsRefused(t *testing.T) {
@@ -24,5 +26,25 @@ func TestAChangeWithAnUnknownFieldNeverReachesTheLog(t *testing.T) {
 	create.GetAlter().GetCreateIndex().Definition.ProtoReflect().SetUnknown([]byte{0xC0, 0x3E, 1})
 	if err := w.ask(create).Error; err.GetCode() != api.Error_INVALID {
 		t.Fatalf("it got %v", err)
+	}
+}
+
+func TestATableRefusesTheRequestIDsOfAllThatHadItsNameAndNoLaterOnes(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	wall := func() time.Time { return time.Unix(1e9, 0).Add(w.now) }
+	last := wall().Add(3 * time.Second).UnixMilli()
+	first := w.orders().Ranges[1].Shard
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Id == first && r.Base != nil {
+			r.Base.LastRequestMs = last
+		}
+	}
+	for range 2 {
+		w.do(w.dropTable("orders"))
+		w.do(w.createTable("orders", 12))
+		if got := w.orders().RequestsAfterMs; got != last || got >= wall().UnixMilli() {
+			t.Errorf("at %d it refuses ids up to %d, want %d", wall().UnixMilli(), got, last)
+		}
+		w.failOver()
 	}
 }

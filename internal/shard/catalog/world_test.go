@@ -178,9 +178,10 @@ func (w *world) refused(err *api.Error, code api.Error_Code) {
 
 type env struct{ *world }
 
-func (e env) Now() time.Duration { return e.now }
-func (e env) Wall() time.Time    { return time.Time{}.Add(e.now) }
-func (e env) Rand() *rand.Rand   { return e.rng }
+func (e env) Now() time.Duration     { return e.now }
+func (e env) Wall() time.Time        { return time.Unix(1e9, 0).Add(e.now) }
+func (e env) ClusterTime() time.Time { return e.Wall() }
+func (e env) Rand() *rand.Rand       { return e.rng }
 
 func (env) CallFor(*shard.Request, api.ShardID, *wire.Request, time.Duration, func(*wire.Reply)) {}
 
@@ -261,6 +262,7 @@ func (n *fakeNode) restart() { n.start(n.rng.Uint64()) }
 func (n *fakeNode) stop()    { n.agent = nil }
 
 func (n *fakeNode) View() *topology.View        { return n.view }
+func (n *fakeNode) SetClusterTime(time.Time)    {}
 func (n *fakeNode) SetView(view *topology.View) { n.view = view }
 func (n *fakeNode) ViewSaved(*topology.View)    {}
 func (n *fakeNode) Incarnation() uint64         { return n.incarnation }
@@ -330,9 +332,6 @@ func (n *fakeNode) lead(s *api.Shard) (leader api.NodeID, r *wire.Report) {
 	switch t := n.view.Table(s.Table); s.Kind {
 	case api.Shard_BASE:
 		r.Base = &wire.BaseReport{TableVersion: t.Version, Rows: 100}
-		if t.Dropping {
-			r.Base.UsedIds = wire.NewUsedIds()
-		}
 	case api.Shard_INDEX:
 		r.Index = &wire.IndexReport{Covered: true, Retired: t.Dropping || !active(topology.Build(t, s.Build)), LagMs: new(uint32(10))}
 	}

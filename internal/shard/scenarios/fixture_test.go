@@ -196,7 +196,7 @@ func putOf(id, fields string, args ...any) *api.WriteRequest {
 
 // try gives a write a request id. A retry says that it is one.
 func try(w *api.WriteRequest, retry bool) *api.WriteRequest {
-	w.RequestId, w.Retry = []byte("request"), retry
+	w.RequestId, w.Retry = schema.NewRequestID(time.UnixMilli(1), 0).Bytes(), retry
 	return w
 }
 

@@ -1,7 +1,7 @@
 package scenarios
 
 import (
-	"encoding/hex"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,9 +22,29 @@ func under(id []byte, w *api.WriteRequest, retry bool) *api.WriteRequest {
 	return w
 }
 
-// timestamped draws an id by a clock that is off by skew.
-func (s *scenario) timestamped(skew time.Duration) []byte {
-	return schema.TimestampedID(uint64(s.Wall().Add(skew).UnixMicro()), 0)
+// newID draws an id by a clock that is off by skew.
+func (s *scenario) newID(skew time.Duration) []byte {
+	return schema.NewRequestID(s.Wall().Add(skew), 0).Bytes()
+}
+
+// isUntimely expects a refusal that says nothing of the write's other tries.
+func (s *scenario) isUntimely(c *call, why string) {
+	refusal := c.gets(api.Error_INVALID).reply.Error
+	s.expect(!refusal.Logged && strings.Contains(refusal.Message, why), "the refusal denies an earlier try, or has another reason: %s", refusal.Message)
+}
+
+// createAgain drops the table, and makes another with some key, as the catalog would.
+func (s *scenario) createAgain(key string) {
+	s.table.Dropping = true
+	s.Publish(s.table)
+	s.Run(tick)
+	last := s.table.RequestsAfterMs
+	for _, r := range s.table.Ranges {
+		last = max(last, s.Shard(r.Shard).Report().Base.LastRequestMs)
+	}
+	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: []string{key}, Ranges: s.ranges(0), RequestsAfterMs: last}
+	s.Publish(s.table)
+	s.Run(tick)
 }
 
 func TestADifferentWriteUnderAUsedIDIsRefused(t *testing.T) {
@@ -48,55 +68,81 @@ func TestARetryThatIsRefusedForItsIDBindsItsFirstTryForGood(t *testing.T) {
 	s.write("ann", try(putOf("ann", `"n":2`), false)).gets(api.Error_INVALID)
 }
 
-func TestNoTryTakesEffectAfterARetryWasAnswered(t *testing.T) {
-	for name, answered := range map[string][]bool{"the retry wrote": {true}, "the first try wrote": {false, true}} {
+func TestNoTryTakesEffectAfterItsResultHasExpired(t *testing.T) {
+	for name, answered := range map[string][]bool{"a retry": {true}, "a first try": {false}, "both": {false, true}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, shortRetention)
-			var version api.LSN
+			id := s.newID(0)
 			for _, retry := range answered {
-				version = s.write("ann", try(putOf("ann", `"n":1`), retry)).version()
+				s.write("ann", under([]byte(schema.RequestID(id).String()), putOf("ann", `"n":1`), retry)).succeeds()
 			}
 			s.delete("ann").succeeds()
 			s.home("ann").FailOver()
 			s.Run(expiry)
 			s.expect(s.home("ann").Stored('i') == 0, "results are left")
 			for _, retry := range []bool{false, true} {
-				s.expect(s.write("ann", try(putOf("ann", `"n":1`), retry)).version() == version, "a late try wrote again")
+				s.isUntimely(s.write("ann", under(id, putOf("ann", `"n":1`), retry)), "too old")
 			}
 			s.get("ann").gets(api.Error_NOT_FOUND)
+			s.write("ann", under(s.newID(0), putOf("ann", `"n":2`), true)).succeeds()
 		})
 	}
 }
 
-func TestARetryAfterItsResultHasExpiredDoesNotWriteAgain(t *testing.T) {
-	s := begin(t, shortRetention)
-	id := s.timestamped(0)
-	s.write("ann", under(hex.AppendEncode(nil, id), putOf("ann", `"n":1`), false)).succeeds()
-	s.expect(s.home("ann").Stored('t') == 0, "a write that was not retried left a tombstone")
-	s.Run(expiry)
-	late := s.write("ann", under(id, putOf("ann", `"n":1`), true)).gets(api.Error_INVALID)
-	s.expect(!late.reply.Error.Logged, "the refusal denies the first try")
-	s.write("ann", under(s.timestamped(0), putOf("ann", `"n":2`), true)).succeeds()
-}
-
-func TestAWrongClockCostsOthersNoRetryAndItselfNoWrite(t *testing.T) {
-	s := begin(t, shortRetention)
-	ahead := s.timestamped(2 * expiry)
-	version := s.write("ann", under(ahead, putOf("ann", `"n":1`), false)).version()
-	s.write("ann", under(s.timestamped(0), putOf("ann", `"n":2`), false)).succeeds()
-	s.Run(expiry)
-	s.write("ann", under(s.timestamped(0), putOf("ann", `"n":3`), true)).succeeds()
-	s.write("ann", under(s.timestamped(-expiry), putOf("ann", `"n":4`), false)).succeeds()
-	s.expect(s.write("ann", under(ahead, putOf("ann", `"n":1`), true)).version() == version, "the retry wrote again")
-}
-
-func TestTombstonesOfTimestampedIDsAreBoundedAndTheirTriesStayRefused(t *testing.T) {
-	s := begin(t, shortRetention, func(s *scenario) { s.baseOptions.MaxTombstones = 2 })
-	oldest := s.timestamped(0)
-	for range 12 {
-		s.write("ann", under(s.timestamped(0), putOf("ann", `"n":1`), true)).succeeds()
-		s.Run(expiry)
+func TestARequestIDMustBeAUUIDOfVersion7(t *testing.T) {
+	s := begin(t)
+	for _, id := range []string{"order-17", "0123456789abcdef", "3f2b8c1e-9d4a-4f6b-8a57-0c1d2e3f4a5b", "00000000-0001-7000-c000-000000000000"} {
+		for _, retry := range []bool{false, true} {
+			refusal := s.write("ann", under([]byte(id), putOf("ann", `"n":1`), retry)).gets(api.Error_INVALID).reply.Error
+			s.expect(strings.Contains(refusal.Message, "uuid7()"), "the refusal does not say how to make an id")
+		}
 	}
-	s.expect(s.home("ann").Stored('t') <= 4, "tombstones pile up")
-	s.write("ann", under(oldest, putOf("ann", `"n":1`), false)).gets(api.Error_INVALID)
+	s.get("ann").gets(api.Error_NOT_FOUND)
+}
+
+func TestAWrongClockCostsOthersNothingAndTakesNoSpace(t *testing.T) {
+	s := begin(t)
+	write := func(id []byte, retry bool) *call { return s.write("ann", under(id, putOf("ann", `"n":1`), retry)) }
+	s.Run(time.Minute)
+	write(s.newID(schema.MaxClockLead), false).succeeds()
+	write(s.newID(-30*time.Second), false).succeeds()
+	for _, retry := range []bool{false, true} {
+		s.isUntimely(write(s.newID(20*time.Minute), retry), "ahead")
+	}
+	s.expect(s.home("ann").Stored('i') == 2, "a refused id left something")
+	s.Run(20 * time.Minute)
+	s.expect(s.home("ann").Stored('i') == 0, "results are left")
+	write(s.newID(0), false).succeeds()
+}
+
+func TestAWriteIsNotMadeAgainInTheNextTableOfItsName(t *testing.T) {
+	for name, age := range map[string]time.Duration{"kept": tick, "expired": expiry} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, shortRetention)
+			write := func(id []byte, retry bool) *call { return s.write("ann", under(id, putOf("ann", `"n":1`), retry)) }
+			first, retried := s.newID(0), s.newID(time.Millisecond)
+			write(first, false).succeeds()
+			write(retried, true).succeeds()
+			s.Run(age)
+			s.createAgain("id")
+			s.home("ann").FailOver()
+			s.Run(tick)
+			for _, retry := range []bool{false, true} {
+				s.isUntimely(write(first, retry), "created again")
+				s.isUntimely(write(retried, retry), "created again")
+			}
+			write(s.newID(0), true).succeeds()
+		})
+	}
+}
+
+func TestARetryThatLacksTheKeyBindsItsFirstTryInTheNextTable(t *testing.T) {
+	s := begin(t)
+	id := s.newID(0)
+	misfit := under(id, putOf("ann", ""), true)
+	misfit.Fields = doc(`"other":1`)
+	refused := s.write("ann", misfit).gets(api.Error_INVALID)
+	s.expect(refused.reply.Error.Logged, "the refusal is not final")
+	s.createAgain("other")
+	s.expect(s.table.RequestsAfterMs >= schema.RequestID(id).Millis(), "the next table would take the first try")
 }

@@ -233,10 +233,11 @@ type env struct {
 	dead bool
 }
 
-func (e *env) Now() time.Duration { return e.stage.now }
-func (e *env) Wall() time.Time    { return e.stage.Wall().Add(e.Suspended) }
-func (e *env) Rand() *rand.Rand   { return e.stage.rand }
-func (e *env) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
+func (e *env) Now() time.Duration     { return e.stage.now }
+func (e *env) Wall() time.Time        { return e.stage.Wall().Add(e.Suspended) }
+func (e *env) ClusterTime() time.Time { return e.stage.Wall() }
+func (e *env) Rand() *rand.Rand       { return e.stage.rand }
+func (e *env) Log() *slog.Logger      { return slog.New(slog.DiscardHandler) }
 
 func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 

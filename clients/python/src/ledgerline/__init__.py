@@ -1,6 +1,6 @@
 """A client for Ledgerline, the sharded record store with global indexes."""
 
-from ._client import Client, Index, Page, Row, Session, Table, Written
+from ._client import Client, Index, Page, Row, Session, Table, Written, new_request_id
 from ._errors import (
     ConditionFailed,
     Duplicate,
@@ -38,4 +38,5 @@ __all__ = [
     "Unavailable",
     "Written",
     "merge_tokens",
+    "new_request_id",
 ]

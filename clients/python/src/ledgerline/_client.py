@@ -6,6 +6,7 @@ import os
 import ssl
 import threading
 import time
+import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -92,7 +93,7 @@ class Client:
         timeout = max(self.timeout, _ALTER_SECONDS) if alters else self.timeout
         given = {name: value for name, value in body.items() if value is not None}
         if alters:  # So that a late try cannot drop what has since been given the name.
-            given["request_id"] = _new_request_id()
+            given["request_id"] = new_request_id()
         return dict(self._transport.call(method, path, given, timeout, writes=writes or alters))
 
 
@@ -180,7 +181,7 @@ class Table:
         if retry and not request_id:
             raise ValueError("retry needs the request_id of the earlier try")
         reply = self._client._call(
-            "POST", f"{self._path}/{op}", writes=True, request_id=request_id or _new_request_id(), retry=retry, **body
+            "POST", f"{self._path}/{op}", writes=True, request_id=request_id or new_request_id(), retry=retry, **body
         )
         if self._session:
             self._session.add(reply["token"])
@@ -274,9 +275,11 @@ class Index:
             options["cursor"] = page.cursor
 
 
-def _new_request_id() -> str:
-    """Returns a timestamped id, as docs/api.md describes. Its randomness is the system's, which no fork or seed repeats."""
-    return f"ff{time.time_ns() // 1000:014x}{os.urandom(5).hex()}4c4c31"
+def new_request_id() -> str:
+    """Returns a UUID of version 7. Its randomness is the system's, which no fork or seed repeats."""
+    millis, nanos = divmod(time.time_ns(), 1_000_000)
+    random = int.from_bytes(os.urandom(8), "big") >> 2
+    return str(uuid.UUID(int=millis << 80 | 7 << 76 | (nanos << 12) // 1_000_000 << 64 | 2 << 62 | random))
 
 
 def _row(reply: Mapping[str, Any]) -> Row:

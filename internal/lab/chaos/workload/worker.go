@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
@@ -135,7 +137,7 @@ func (k *worker) delete(table string, id any) *api.WriteRequest {
 // later, and so are a few that succeeded, as if their replies had been lost.
 func (k *worker) write(req *api.WriteRequest) *history.Op {
 	if req.RequestId = client.NewRequestID(); k.chance(20) {
-		req.RequestId = fmt.Appendf(nil, "%x", k.rng.Uint64())
+		req.RequestId = []byte(uuid.UUID(req.RequestId).String())
 	}
 	if req.Op == api.WriteRequest_PUT && len(k.heldUp) < maxHeldUp && k.chance(5) {
 		k.heldUp = append(k.heldUp, &heldUpTry{doubt: doubt{req.CloneVT(), k.now()}})

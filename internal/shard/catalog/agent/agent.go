@@ -63,6 +63,7 @@ type agent struct {
 	told    []*wire.Report
 	inStep  bool
 	beating bool
+	sentAt  time.Duration
 	// A heartbeat goes at `due`, or as soon after `earliest` as there is news.
 	due, earliest time.Duration
 	poked         bool
@@ -172,7 +173,7 @@ func (a *agent) heartbeat() {
 	heartbeat := &wire.Heartbeat{
 		Node: a.Node.Id, Run: a.Run, Incarnation: a.env.Incarnation(), Sequence: a.sequence, Version: view.Version, SavedVersion: a.saved,
 		Replicas: uint32(replicas), Whole: !a.inStep, Reports: reports,
-		MemoryBytes: uint64(a.MemoryBytes), Lanes: uint32(a.Lanes),
+		MemoryBytes: uint64(a.MemoryBytes), Lanes: uint32(a.Lanes), WallMs: a.env.Wall().UnixMilli(),
 	}
 	if a.inStep {
 		heartbeat.Reports, heartbeat.Ended = changes(a.told, reports)
@@ -191,7 +192,7 @@ func (a *agent) heartbeat() {
 	}
 	// The jitter parts nodes that were started, or poked, together.
 	a.due = now + beatInterval - time.Duration(a.env.Rand().Int64N(int64(beatInterval/5)))
-	a.told, a.beating, a.poked = slices.Clone(reports), true, false
+	a.told, a.beating, a.sentAt, a.poked = slices.Clone(reports), true, now, false
 	request := &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: heartbeat}}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: request}}, beatTimeout, a.hear)
 }
@@ -208,6 +209,10 @@ func (a *agent) hear(reply *wire.Reply) {
 	if reply.Error != nil {
 		a.earliest = a.env.Now() + retryAfter
 		a.askAround()
+	}
+	// A reply that sat in the socket of a frozen node tells a time that is long past.
+	if told := reply.GetCatalog().GetClusterTimeMs(); told != 0 && a.env.Now()-a.sentAt <= beatTimeout {
+		a.env.SetClusterTime(time.UnixMilli(told))
 	}
 	if delta := reply.GetCatalog().GetDelta(); delta != nil {
 		a.learn(delta)

@@ -17,6 +17,8 @@ func (r *Request) Priority() Priority {
 	switch op := r.GetOp().(type) {
 	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_Flush, *Request_AskIndex:
 		return Urgent
+	case *Request_Feed:
+		return Routine
 	case *Request_Fetch:
 		if op.Fetch.Routine {
 			return Routine

@@ -78,6 +78,7 @@ type process struct {
 	logs    *raftlog.Store
 	// replicas holds the machine that was last opened for each shard.
 	replicas map[api.ShardID]*watched
+	outboxes map[api.NodeID]*outbox
 
 	startedAt time.Duration
 	// drift is how fast its monotonic clock gains, in percent.
@@ -175,7 +176,7 @@ func (m *machine) start(run uint64) {
 	d := m.disk
 	m.upgradeIfRefused()
 	m.note("%s starts as node %d", m, d.node)
-	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[api.ShardID]*watched{}}
+	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[api.ShardID]*watched{}, outboxes: map[api.NodeID]*outbox{}}
 	p.format, p.drift = m.newestFormat(), m.drawDrift()
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true

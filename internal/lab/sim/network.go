@@ -38,8 +38,33 @@ func (w *world) clientLatency() time.Duration {
 	return w.latency()
 }
 
+// outbox holds a process's frames for one node while they have patience, as the real transport does.
+type outbox struct {
+	frames []byte
+	sentAt time.Duration
+}
+
 // Send makes a process a host.Network.
-func (p *process) Send(node api.NodeID, frame []byte) {
+func (p *process) Send(node api.NodeID, frame []byte, patience time.Duration) {
+	if p.outboxes[node] == nil {
+		p.outboxes[node] = &outbox{}
+	}
+	o := p.outboxes[node]
+	o.frames = append(o.frames, frame...)
+	flush := func() {
+		if frames := o.frames; len(frames) > 0 {
+			o.frames, o.sentAt = nil, p.now
+			p.transmit(node, frames)
+		}
+	}
+	if wait := o.sentAt + patience - p.now; wait > 0 {
+		p.later(wait, flush)
+	} else {
+		flush()
+	}
+}
+
+func (p *process) transmit(node api.NodeID, frame []byte) {
 	var header [16]byte
 	binary.BigEndian.PutUint64(header[:], uint64(p.now))
 	binary.BigEndian.PutUint32(header[8:], uint32(p.node))

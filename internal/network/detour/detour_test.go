@@ -37,7 +37,7 @@ func newNetwork(size int, works func(from, to api.NodeID) bool) *network {
 	}
 	for _, self := range listed.Nodes {
 		n := &node{view: new(topology.View).Apply(listed)}
-		n.Links = NewLinks(self, func(to api.NodeID, frame []byte) { w.carry(self.Id, to, frame) }, func() *topology.View { return n.view })
+		n.Links = NewLinks(self, func(to api.NodeID, frame []byte, _ time.Duration) { w.carry(self.Id, to, frame) }, func() *topology.View { return n.view })
 		n.finder = NewFinder(n.Links, n, rand.New(rand.NewPCG(uint64(self.Id), 0)), func(api.NodeID, []api.NodeID) {})
 		w.nodes = append(w.nodes, n)
 	}
@@ -77,7 +77,7 @@ func (w *network) run(d time.Duration) {
 // reaches sends a frame, and reports whether it arrives as its sender's.
 func (w *network) reaches(from, to api.NodeID) bool {
 	w.nodes[to-1].from = nil
-	w.nodes[from-1].Send(to, wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{{ToShard: 1}}}))
+	w.nodes[from-1].Send(to, wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{{ToShard: 1}}}), 0)
 	w.run(firstPause)
 	return slices.Equal(w.nodes[to-1].from, []api.NodeID{from})
 }

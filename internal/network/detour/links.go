@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -26,7 +27,7 @@ import (
 // Links is a node's way to every other.
 type Links struct {
 	self   *api.Node
-	direct func(to api.NodeID, frame []byte)
+	direct func(to api.NodeID, frame []byte, patience time.Duration)
 	view   func() *topology.View
 	// routes is nil while there are none. The Finder replaces the map, and never changes it.
 	routes atomic.Pointer[map[api.NodeID]*route]
@@ -44,15 +45,15 @@ type route struct {
 }
 
 // NewLinks takes the function that sends a frame straight to a node.
-func NewLinks(self *api.Node, direct func(to api.NodeID, frame []byte), view func() *topology.View) *Links {
+func NewLinks(self *api.Node, direct func(to api.NodeID, frame []byte, patience time.Duration), view func() *topology.View) *Links {
 	return &Links{self: self, direct: direct, view: view, missed: map[api.NodeID][]api.NodeID{}}
 }
 
-// Send copies a frame and never blocks.
-func (l *Links) Send(to api.NodeID, frame []byte) {
+// Send copies a frame and never blocks. A detour takes long enough, so a frame has no patience there.
+func (l *Links) Send(to api.NodeID, frame []byte, patience time.Duration) {
 	r := l.route(to)
 	if r == nil {
-		l.direct(to, frame)
+		l.direct(to, frame, patience)
 		return
 	}
 	r.used.Store(true)
@@ -105,7 +106,7 @@ func (l *Links) begin(d *wire.Detour) {
 }
 
 func (l *Links) pass(to api.NodeID, d *wire.Detour) {
-	l.direct(to, wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{{Body: &wire.Envelope_Detour{Detour: d}}}}))
+	l.direct(to, wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{{Body: &wire.Envelope_Detour{Detour: d}}}}), 0)
 }
 
 func (l *Links) route(to api.NodeID) *route {

@@ -4,6 +4,7 @@ package poller
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -25,6 +26,7 @@ const readsPerPoll = 64
 // a second one, which the runtime does watch, but is armed there only by Readable.
 type Poller struct {
 	sockets  int
+	bell     int // an eventfd, which ends an Await
 	outerFD  int
 	outer    *os.File
 	readable chan struct{}
@@ -61,7 +63,8 @@ func New() (_ *Poller, err error) {
 	if p.outerFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), unix.Close(p.sockets))
 	}
-	err = errors.Join(unix.SetNonblock(p.outerFD, true), unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{}))
+	p.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	err = errors.Join(err, unix.SetNonblock(p.outerFD, true), unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{}))
 	p.outer = os.NewFile(uintptr(p.outerFD), "epoll")
 	if err != nil {
 		p.Close()
@@ -71,11 +74,12 @@ func New() (_ *Poller, err error) {
 	return p, nil
 }
 
-// Close must follow the last Poll, Readable and Serve.
+// Close must follow the last call of any other method.
 func (p *Poller) Close() {
 	_ = p.outer.Close()
 	p.watcher.Wait()
 	_ = unix.Close(p.sockets)
+	_ = unix.Close(p.bell)
 }
 
 func (p *Poller) watch() {
@@ -96,6 +100,27 @@ func (p *Poller) watch() {
 func (p *Poller) Readable() <-chan struct{} {
 	_ = unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 	return p.readable
+}
+
+// Await returns once Poll has something to do, or Interrupt has been called, or after a timeout, or sooner.
+//
+// The kernel wakes the caller's own thread, where Readable takes two threads and the scheduler. In return that thread
+// keeps its processor meanwhile, so the timeout should be short. A signal, as for the garbage collector, ends the wait.
+func (p *Poller) Await(timeout time.Duration) {
+	fds := [2]unix.PollFd{{Fd: int32(p.sockets), Events: unix.POLLIN}, {Fd: int32(p.bell), Events: unix.POLLIN}}
+	limit := unix.NsecToTimespec(int64(timeout))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds)), uintptr(len(fds)), uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
+	if fds[1].Revents != 0 {
+		var count [8]byte
+		_, _ = quietCall(unix.SYS_READ, uintptr(p.bell), count[:])
+	}
+}
+
+// Interrupt ends the present Await, or else the next.
+func (p *Poller) Interrupt() {
+	var one [8]byte
+	binary.NativeEndian.PutUint64(one[:], 1)
+	_, _ = quietCall(unix.SYS_WRITE, uintptr(p.bell), one[:])
 }
 
 // Poll reads the sockets that have something. It never waits, not even for another

@@ -33,6 +33,22 @@ func (*Poller) Poll() {}
 // Readable returns a channel that is signalled once what was read has been handled.
 func (p *Poller) Readable() <-chan struct{} { return p.readable }
 
+// Await returns once Readable is signalled, or Interrupt has been called, or after a timeout.
+func (p *Poller) Await(timeout time.Duration) {
+	select {
+	case <-p.readable:
+	case <-time.After(timeout):
+	}
+}
+
+// Interrupt ends the present Await, or else the next.
+func (p *Poller) Interrupt() {
+	select {
+	case p.readable <- struct{}{}:
+	default:
+	}
+}
+
 // Wrap prepares a connection for Serve.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
 

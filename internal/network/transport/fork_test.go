@@ -29,7 +29,7 @@ func TestOnlyErasCrossAFork(t *testing.T) {
 	for _, ends := range [][2]*end{{a, b}, {b, a}} {
 		from, to := ends[0], ends[1]
 		eventually(t, "a frame to arrive", func() bool {
-			from.Send(to.node.Id, sent)
+			from.Send(to.node.Id, sent, 0)
 			return len(to.numbers()) > 0
 		})
 		var got []byte

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 )
 
@@ -17,8 +16,8 @@ type peer struct {
 	t  *Transport
 	id api.NodeID
 
-	outbox    *outbox.Queue
-	unflushed atomic.Bool
+	outbox *outbox.Queue
+	pacing
 	// current is the connection that frames are sent by, and offered the peer's last dial. Either may be nil.
 	current, offered atomic.Pointer[connection]
 	// sending is set while a goroutine runs the sender, which alone uses chosenAt.
@@ -49,18 +48,7 @@ func newPeer(t *Transport, id api.NodeID) *peer {
 	return &peer{t: t, id: id, outbox: outbox.New(), seenUp: make(chan struct{}, 1)}
 }
 
-func (p *peer) send(frame []byte) {
-	if p.outbox.Bytes() >= maxQueuedBytes {
-		return
-	}
-	framed.Put(p.outbox, len(frame), func(message []byte) { copy(message, frame) })
-	if p.unflushed.CompareAndSwap(false, true) {
-		p.t.flushSoon(p)
-	}
-}
-
 func (p *peer) flush() {
-	p.unflushed.Store(false)
 	if c := p.current.Load(); c != nil && c.TryDrain(p.outbox) {
 		return
 	}

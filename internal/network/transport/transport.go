@@ -18,6 +18,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -52,10 +53,7 @@ type Transport struct {
 	numbers   atomic.Uint64
 	peers     sync.Map // api.NodeID to *peer
 	poller    *poller.Poller
-	unflushed struct {
-		sync.Mutex
-		all []flusher
-	}
+	unflushed unflushed
 }
 
 // New returns a transport that tells callers who it is, but takes no frames
@@ -93,34 +91,17 @@ func (t *Transport) Close() {
 	t.poller.Close()
 }
 
-// Send queues a copy of a frame, or drops it if too much is queued for that peer.
-func (t *Transport) Send(to api.NodeID, frame []byte) { t.peer(to).send(frame) }
-
-// Flush sends what is queued, and never blocks.
-func (t *Transport) Flush() {
-	t.unflushed.Lock()
-	all := t.unflushed.all
-	t.unflushed.all = nil
-	t.unflushed.Unlock()
-	for _, f := range all {
-		f.flush()
-	}
-}
-
-// A flusher is a peer or a client.
-type flusher interface{ flush() }
-
-func (t *Transport) flushSoon(f flusher) {
-	t.unflushed.Lock()
-	defer t.unflushed.Unlock()
-	t.unflushed.all = append(t.unflushed.all, f)
-}
-
 // Poll gives the host the frames that have arrived, and never blocks.
 func (t *Transport) Poll() { t.poller.Poll() }
 
 // Readable returns a channel that is signalled once Poll has something to do.
 func (t *Transport) Readable() <-chan struct{} { return t.poller.Readable() }
+
+// Await waits in the kernel until Poll has something to do, or Interrupt is called, or for a short timeout.
+func (t *Transport) Await(timeout time.Duration) { t.poller.Await(timeout) }
+
+// Interrupt ends the present Await, or else the next.
+func (t *Transport) Interrupt() { t.poller.Interrupt() }
 
 // Learn notes where a node has said that it is, for the catalog may not know of it yet,
 // or may list where it used to be. It reports whether that is another node of this cluster.

@@ -62,7 +62,7 @@ func (e *end) knows(nodes ...*api.Node) {
 }
 
 func (e *end) send(to *end, number uint64) {
-	e.Send(to.node.Id, binary.BigEndian.AppendUint64(nil, number))
+	e.Send(to.node.Id, binary.BigEndian.AppendUint64(nil, number), 0)
 }
 
 // reach sends a number until it arrives.
@@ -154,7 +154,7 @@ func TestAPeerAnswersByTheCallersConnection(t *testing.T) {
 	a.reach(t, b, 1)
 	const count = 3_000_000 // more than the sockets hold
 	for i := range uint64(count / 1000) {
-		b.Send(1, bytes.Repeat(binary.BigEndian.AppendUint64(nil, i), 1000))
+		b.Send(1, bytes.Repeat(binary.BigEndian.AppendUint64(nil, i), 1000), 0)
 	}
 	eventually(t, "every frame", func() bool { return len(a.numbers()) == count })
 	if !slices.IsSorted(a.numbers()) || a.peer(2).offered.Load() != nil {
@@ -209,7 +209,7 @@ func TestOnlyTheStoreThatWasMeantGetsFrames(t *testing.T) {
 			a, _ := pair(t, &Dialer{})
 			found := start(t, c.cluster, c.found, &Dialer{})
 			a.knows(a.node, &api.Node{Id: 2, Name: "b", Store: 22, Address: found.node.Address})
-			a.Send(2, make([]byte, 8))
+			a.Send(2, make([]byte, 8), 0)
 			eventually(t, "Disconnected", func() bool { return a.disconnected.Load() > 0 })
 			if len(found.numbers()) > 0 {
 				t.Errorf("frames delivered: %d", len(found.numbers()))
@@ -250,7 +250,7 @@ func TestTheQueueIsBounded(t *testing.T) {
 	p.hold()
 	frame := make([]byte, 1<<20)
 	for range 4 * maxQueuedBytes / len(frame) {
-		a.Send(2, frame)
+		a.Send(2, frame, 0)
 		if queued := a.peer(2).outbox.Bytes(); queued > maxQueuedBytes+4+len(frame) {
 			t.Fatalf("%d bytes are queued", queued)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
@@ -42,6 +44,8 @@ type endpoint struct {
 type batch struct {
 	node  api.NodeID
 	frame []byte
+	// patience is the least of any envelope in it.
+	patience time.Duration
 	// borrowed, unless nil, is the buffer that frame is in.
 	borrowed *[]byte
 }
@@ -99,7 +103,23 @@ func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) 
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
+func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) { p.send(node, e, patienceOf(e)) }
+
+// routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
+var routinePatience, normalPatience = replica.Trial("TRIAL_LAZY", 50*time.Millisecond), replica.Trial("TRIAL_WINDOW", 0)
+
+// patienceOf says how long an envelope may wait for others to share a packet with.
+func patienceOf(e *wire.Envelope) time.Duration {
+	switch {
+	case isUrgent(e) || e.GetHeartbeat() != nil:
+		return 0
+	case e.GetRequest().Priority() == wire.Routine:
+		return routinePatience
+	}
+	return normalPatience
+}
+
+func (p *endpoint) send(node api.NodeID, e *wire.Envelope, patience time.Duration) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
@@ -111,7 +131,9 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	}
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
+		d.patience = patience
 	}
+	d.patience = min(d.patience, patience)
 	size := e.SizeVT()
 	d.makeRoom(size)
 	d.frame = appendEnvelope(d.frame, e, size)
@@ -129,7 +151,7 @@ func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 func (p *endpoint) flush() {
 	for _, d := range p.filled {
 		if d.node != 0 {
-			p.host.cfg.Network.Send(d.node, d.frame)
+			p.host.cfg.Network.Send(d.node, d.frame, d.patience)
 		}
 		d.reset()
 	}
@@ -177,7 +199,7 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		if reply.Error == nil {
 			answer.Leadership = req.Leadership
 		}
-		p.Send(shardrpc.WayBack(from, e, answer), answer)
+		p.send(shardrpc.WayBack(from, e, answer), answer, patienceOf(e))
 	})
 	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory
 	p.serve(e.ToShard, req)

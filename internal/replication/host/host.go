@@ -48,8 +48,8 @@ import (
 // Network carries frames to other nodes.
 type Network interface {
 	// Send copies the frame and never blocks. Frames to one node may be lost,
-	// or joined, and may overtake each other.
-	Send(to api.NodeID, frame []byte)
+	// or joined, and may overtake each other. The frame may wait for another until its link has been silent for its patience.
+	Send(to api.NodeID, frame []byte, patience time.Duration)
 }
 
 // Config is what a host is made of.

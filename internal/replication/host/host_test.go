@@ -61,7 +61,7 @@ func newSite(t *testing.T) *site {
 func (s *site) Now() time.Duration { return s.now }
 func (s *site) Wall() time.Time    { return time.Unix(0, int64(s.now)) }
 
-func (s *site) Send(_ api.NodeID, data []byte) {
+func (s *site) Send(_ api.NodeID, data []byte, _ time.Duration) {
 	var frame wire.Frame
 	s.check(frame.UnmarshalVTUnsafe(data))
 	s.sent = append(s.sent, frame.Envelopes...)

@@ -141,7 +141,7 @@ func (h *Host) answerRounds(from api.NodeID, envelopes []*wire.Envelope) []*wire
 		}
 	}
 	if len(answers) > 0 {
-		h.cfg.Network.Send(from, answers)
+		h.cfg.Network.Send(from, answers, 0)
 	}
 	return left
 }

@@ -15,6 +15,7 @@
 //	forged.go    the messages that Raft is given although no peer sent them
 //	election.go  when to campaign; idle shards are silent
 //	term.go      leading: proposals, heartbeats, and how the followers are doing
+//	gather.go    proposing for all of a busy node's shards together
 //	barrier.go   making sure that a leader still leads, for reads: ReadIndex, and the leader lease
 //	terms.go     a follower's part in both, off the lane
 //	follow.go    reads on a follower
@@ -123,6 +124,7 @@ type Set struct {
 	scratch       outgoing
 	lent          lent
 	summaries     summaries
+	gathering
 }
 
 // NewSet makes an empty set.
@@ -290,6 +292,7 @@ func (s *Set) Tick() {
 		s.Lane.Yield()
 	}
 	s.tickSummaries()
+	s.tickGathering()
 }
 
 // Reports returns the replicas' reports, and how many replicas there are.

@@ -43,6 +43,7 @@ type term struct {
 	batches         [][]byte
 	spare           []byte
 	entriesInFlight int
+	gathering       bool // they wait for the node's next group
 	// One for each command that is not yet applied, in order.
 	results []func(any)
 
@@ -112,7 +113,7 @@ func (t *term) Propose(command []byte, done func(any)) {
 	}
 	t.batches[last] = protowire.AppendBytes(t.batches[last], command)
 	t.results = append(t.results, done)
-	t.r.touch()
+	t.r.set.gather(t)
 }
 
 func (t *term) Background(job func(finish func())) {
@@ -130,7 +131,7 @@ func (t *term) Background(job func(finish func())) {
 }
 
 func (t *term) flush() {
-	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight || len(t.batches) > 1) {
+	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight && !t.gathering || len(t.batches) > 1) {
 		if err := t.r.propose(t.batches[0]); err != nil {
 			return // A hand-over is under way. If it fails, a later flush goes on.
 		}

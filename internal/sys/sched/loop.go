@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ import (
 // cycles. It reads all sockets, gives each lane that has work a turn, and writes
 // once to each peer and client.
 //
-//   - A quiet node sleeps until something comes, and handles that at once.
+//   - A quiet node sleeps until something comes, and handles that at once (sleep.go).
 //   - A busy node naps between cycles and is woken by nothing, so its cost in
 //     wake-ups and frames stops growing with its load.
 //   - Short turns are taken by the loop itself. A lane whose turns have grown
@@ -45,14 +46,17 @@ const (
 )
 
 // Sockets are a node's connections to its peers and its clients.
-// Poll and Flush must be safe for concurrent use.
+// Poll, Flush and Interrupt must be safe for concurrent use.
 type Sockets interface {
 	// Poll posts whatever has arrived, without waiting.
 	Poll()
-	// Flush sends what the lanes have queued, without waiting.
-	Flush()
+	// Flush sends what the lanes have queued and is due, without waiting. It returns how soon more will be due.
+	Flush() time.Duration
 	// Readable returns a channel that is signalled once Poll has something to do.
 	Readable() <-chan struct{}
+	// Await waits for the same in the kernel, until Interrupt is called or for a short timeout at most.
+	Await(timeout time.Duration)
+	Interrupt()
 }
 
 // Loop drives lanes. The zero Loop is not usable.
@@ -61,9 +65,9 @@ type Loop struct {
 	// wherever urgent events could run, and may leave them for a later chance.
 	Postpone func() bool
 
-	clock   Clock
-	lanes   []*Lane
-	wake    chan struct{}
+	clock Clock
+	lanes []*Lane
+	sleeper
 	sockets Sockets // nil in a simulation
 	// ownTurn is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
@@ -72,13 +76,8 @@ type Loop struct {
 }
 
 // NewLoop makes a loop with no lanes.
-func NewLoop(clock Clock) *Loop { return &Loop{clock: clock, wake: make(chan struct{}, 1)} }
-
-func (p *Loop) rouse() {
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
+func NewLoop(clock Clock) *Loop {
+	return &Loop{clock: clock, sleeper: sleeper{wake: make(chan struct{}, 1)}}
 }
 
 // Step gives each lane one turn, for a simulation. It reports whether any had
@@ -156,31 +155,28 @@ func (p *Loop) drive(ctx context.Context, sockets Sockets) {
 	for empty := 0; ctx.Err() == nil; empty++ {
 		start := p.clock.Now()
 		p.poll(start)
-		select {
-		case <-p.wake: // This cycle sees to it.
-		default:
-		}
+		p.state.Store(awake) // This cycle sees to whatever has roused it.
 		if busy, relieved := p.turnLanes(); relieved {
 			return
 		} else if busy {
 			empty = 0
 			pacedUntil = min(max(pacedUntil, start-burstCycles*2*cycle)+2*cycle, start+burstCycles*cycle)
 		}
-		sockets.Flush()
+		held := sockets.Flush()
 
-		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles {
+		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles && naps {
 			if left := start + cycle - now; left > 0 {
 				nap(left)
 			}
-		} else if next := p.nextTimer(); empty > 0 && next > now && ctx.Err() == nil { // Going to sleep costs more than one more look.
-			alarm.Reset(next - now)
-			select {
-			case <-p.wake:
-			case <-sockets.Readable():
-			case <-alarm.C:
-			}
+		} else if timeout := min(p.nextTimer()-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
+			p.sleep(timeout, alarm)
 		}
 	}
+}
+
+// anyDue reports whether a lane has work that nobody has begun.
+func (p *Loop) anyDue(now time.Duration) bool {
+	return slices.ContainsFunc(p.lanes, func(l *Lane) bool { return !l.away.Load() && l.due(now) })
 }
 
 // turnLanes reports whether any lane has work, and whether the loop has been taken over.

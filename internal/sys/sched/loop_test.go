@@ -20,17 +20,27 @@ func (flusher) FlushUrgent() {}
 
 // links lets a test see the loop's flushes.
 type links struct {
-	queued atomic.Pointer[chan struct{}]
-	polls  atomic.Int32
+	queued      atomic.Pointer[chan struct{}]
+	polls       atomic.Int32
+	interrupted atomic.Bool
 }
+
+func (k *links) Await(timeout time.Duration) {
+	for start := time.Now(); !k.interrupted.Swap(false) && time.Since(start) < timeout; {
+		time.Sleep(20 * time.Microsecond)
+	}
+}
+
+func (k *links) Interrupt() { k.interrupted.Store(true) }
 
 func (k *links) Poll()                   { k.polls.Add(1) }
 func (*links) Readable() <-chan struct{} { return nil }
 
-func (k *links) Flush() {
+func (k *links) Flush() time.Duration {
 	if sent := k.queued.Swap(nil); sent != nil {
 		close(*sent)
 	}
+	return time.Hour
 }
 
 // send has a lane queue something, and returns a channel that is closed when that is flushed.

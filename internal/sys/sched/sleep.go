@@ -1,0 +1,65 @@
+package sched
+
+import (
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// The loop sleeps in one of two ways. Parking the goroutine is free while it lasts, but each wake-up
+// then takes two threads and the runtime's scheduler, a sixth of a lightly loaded node's CPU. Waiting in
+// the kernel makes wake-ups cheap, but the runtime takes that thread for a busy one, and interrupts it
+// a hundred times a second. So the loop waits in the kernel while its sleeps are short, and parks otherwise.
+
+// shortSleep is the longest wait in the kernel. It is used while sleeps average under half of that.
+const shortSleep = 4 * time.Millisecond
+
+var naps, parks = os.Getenv("TRIAL_NO_NAP") == "", os.Getenv("TRIAL_PARK") != ""
+
+// The states of the loop.
+const (
+	awake  = iota
+	roused // there may be work that the present cycle has not seen
+	awaiting
+	parked
+)
+
+type sleeper struct {
+	state atomic.Uint32
+	wake  chan struct{}
+	// usualSleep belongs to the goroutine that drives the loop.
+	usualSleep time.Duration
+}
+
+// rouse sees to it that another cycle follows.
+func (p *Loop) rouse() {
+	switch p.state.Swap(roused) {
+	case awaiting:
+		p.sockets.Interrupt()
+	case parked:
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// sleep returns once there may be work, and at once if the loop has been roused in this cycle.
+func (p *Loop) sleep(timeout time.Duration, alarm *time.Timer) {
+	start := p.clock.Now()
+	switch short := p.usualSleep < shortSleep/2 && !parks; {
+	case short && p.state.CompareAndSwap(awake, awaiting):
+		p.sockets.Await(min(timeout, shortSleep))
+	case !short && p.state.CompareAndSwap(awake, parked):
+		alarm.Reset(timeout)
+		select {
+		case <-p.wake:
+		case <-p.sockets.Readable():
+		case <-alarm.C:
+		}
+	default:
+		return
+	}
+	p.state.Store(awake)
+	p.usualSleep += (min(p.clock.Now()-start, 4*shortSleep) - p.usualSleep) / 8
+}

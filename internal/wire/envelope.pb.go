@@ -135,12 +135,6 @@ type Envelope struct {
 	Leadership *Leadership `protobuf:"bytes,14,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// With a reply: its request was urgent.
 	Urgent bool `protobuf:"varint,41,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// To a node that is to forward it: the node that it is for.
-	NextHop api.NodeID `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
-	// From a node that has forwarded it: the node that sent it.
-	Origin api.NodeID `protobuf:"varint,31,opt,name=origin,proto3" json:"origin,omitempty"`
-	// With either: the node in the middle may hold it until its next tick.
-	Batch bool `protobuf:"varint,32,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Between the replicas of a shard: the hash of the sender's crash vector.
 	VectorHash uint64 `protobuf:"fixed64,40,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -232,27 +226,6 @@ func (x *Envelope) GetLeadership() *Leadership {
 func (x *Envelope) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
-	}
-	return false
-}
-
-func (x *Envelope) GetNextHop() api.NodeID {
-	if x != nil {
-		return x.NextHop
-	}
-	return 0
-}
-
-func (x *Envelope) GetOrigin() api.NodeID {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
-}
-
-func (x *Envelope) GetBatch() bool {
-	if x != nil {
-		return x.Batch
 	}
 	return false
 }
@@ -603,6 +576,8 @@ type Request struct {
 	//	*Request_Query
 	//	*Request_Read
 	//	*Request_Fetch
+	//	*Request_Aggregate
+	//	*Request_Refreshes
 	//	*Request_Feed
 	//	*Request_Intent
 	//	*Request_Chunk
@@ -744,6 +719,24 @@ func (x *Request) GetFetch() *Fetch {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Fetch); ok {
 			return x.Fetch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAggregate() *Refreshes {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Aggregate); ok {
+			return x.Aggregate
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRefreshes() *Refreshes {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Refreshes); ok {
+			return x.Refreshes
 		}
 	}
 	return nil
@@ -912,6 +905,15 @@ type Request_Fetch struct {
 	Fetch *Fetch `protobuf:"bytes,8,opt,name=fetch,proto3,oneof"`
 }
 
+type Request_Aggregate struct {
+	// To an aggregator, and from there to a source.
+	Aggregate *Refreshes `protobuf:"bytes,26,opt,name=aggregate,proto3,oneof"`
+}
+
+type Request_Refreshes struct {
+	Refreshes *Refreshes `protobuf:"bytes,27,opt,name=refreshes,proto3,oneof"`
+}
+
 type Request_Feed struct {
 	Feed *Feed `protobuf:"bytes,9,opt,name=feed,proto3,oneof"`
 }
@@ -986,6 +988,10 @@ func (*Request_Query) isRequest_Op() {}
 func (*Request_Read) isRequest_Op() {}
 
 func (*Request_Fetch) isRequest_Op() {}
+
+func (*Request_Aggregate) isRequest_Op() {}
+
+func (*Request_Refreshes) isRequest_Op() {}
 
 func (*Request_Feed) isRequest_Op() {}
 
@@ -1085,6 +1091,7 @@ type Reply struct {
 	//	*Reply_Query
 	//	*Reply_Read
 	//	*Reply_Feed
+	//	*Reply_Refreshes
 	//	*Reply_Bucket
 	//	*Reply_Flush
 	//	*Reply_Sample
@@ -1212,6 +1219,15 @@ func (x *Reply) GetFeed() *Feed {
 	return nil
 }
 
+func (x *Reply) GetRefreshes() *RefreshesReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Refreshes); ok {
+			return x.Refreshes
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetBucket() *BucketReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Bucket); ok {
@@ -1330,6 +1346,10 @@ type Reply_Feed struct {
 	Feed *Feed `protobuf:"bytes,8,opt,name=feed,proto3,oneof"`
 }
 
+type Reply_Refreshes struct {
+	Refreshes *RefreshesReply `protobuf:"bytes,27,opt,name=refreshes,proto3,oneof"`
+}
+
 type Reply_Bucket struct {
 	Bucket *BucketReply `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
 }
@@ -1383,6 +1403,8 @@ func (*Reply_Read) isReply_Result() {}
 
 func (*Reply_Feed) isReply_Result() {}
 
+func (*Reply_Refreshes) isReply_Result() {}
+
 func (*Reply_Bucket) isReply_Result() {}
 
 func (*Reply_Flush) isReply_Result() {}
@@ -1409,7 +1431,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\x98\t\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xb7\b\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1419,12 +1441,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x18\x0e \x01(\v2\x1b.ledgerline.wire.LeadershipR\n" +
 	"leadership\x12\x16\n" +
-	"\x06urgent\x18) \x01(\bR\x06urgent\x12%\n" +
-	"\bnext_hop\x18\x1e \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\"\n" +
-	"\x06origin\x18\x1f \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06origin\x12\x14\n" +
-	"\x05batch\x18  \x01(\bR\x05batch\x12\x1f\n" +
+	"\x06urgent\x18) \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vvector_hash\x18( \x01(\x06R\n" +
 	"vectorHash\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x12;\n" +
@@ -1460,7 +1477,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xd9\t\n" +
+	"\x06ANSWER\x10\x03\"\xd1\n" +
+	"\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1475,7 +1493,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +
 	"\x05query\x18\x06 \x01(\v2\x1b.ledgerline.v1.QueryRequestH\x00R\x05query\x12+\n" +
 	"\x04read\x18\a \x01(\v2\x15.ledgerline.wire.ReadH\x00R\x04read\x12.\n" +
-	"\x05fetch\x18\b \x01(\v2\x16.ledgerline.wire.FetchH\x00R\x05fetch\x12+\n" +
+	"\x05fetch\x18\b \x01(\v2\x16.ledgerline.wire.FetchH\x00R\x05fetch\x12:\n" +
+	"\taggregate\x18\x1a \x01(\v2\x1a.ledgerline.wire.RefreshesH\x00R\taggregate\x12:\n" +
+	"\trefreshes\x18\x1b \x01(\v2\x1a.ledgerline.wire.RefreshesH\x00R\trefreshes\x12+\n" +
 	"\x04feed\x18\t \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x121\n" +
 	"\x06intent\x18\n" +
 	" \x01(\v2\x17.ledgerline.wire.IntentH\x00R\x06intent\x12.\n" +
@@ -1495,7 +1515,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xdf\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xa0\b\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1507,7 +1527,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyH\x00R\x05query\x120\n" +
 	"\x04read\x18\a \x01(\v2\x1a.ledgerline.wire.ReadReplyH\x00R\x04read\x12+\n" +
-	"\x04feed\x18\b \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x126\n" +
+	"\x04feed\x18\b \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x12?\n" +
+	"\trefreshes\x18\x1b \x01(\v2\x1f.ledgerline.wire.RefreshesReplyH\x00R\trefreshes\x126\n" +
 	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x123\n" +
 	"\x05flush\x18\x17 \x01(\v2\x1b.ledgerline.wire.FlushReplyH\x00R\x05flush\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
@@ -1560,32 +1581,34 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.QueryRequest)(nil),         // 21: ledgerline.v1.QueryRequest
 	(*Read)(nil),                     // 22: ledgerline.wire.Read
 	(*Fetch)(nil),                    // 23: ledgerline.wire.Fetch
-	(*Feed)(nil),                     // 24: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 25: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 26: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 27: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 28: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 29: ledgerline.wire.CatalogRequest
-	(*Flush)(nil),                    // 30: ledgerline.wire.Flush
-	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 35: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),              // 41: ledgerline.wire.BucketReply
-	(*FlushReply)(nil),               // 42: ledgerline.wire.FlushReply
-	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
-	(*LogEnd)(nil),                   // 47: ledgerline.wire.LogEnd
-	(*api.CheckReplicasReply)(nil),   // 48: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 49: ledgerline.wire.ChunkReply
+	(*Refreshes)(nil),                // 24: ledgerline.wire.Refreshes
+	(*Feed)(nil),                     // 25: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 26: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 27: ledgerline.wire.Chunk
+	(*api.Spread)(nil),               // 28: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 29: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 30: ledgerline.wire.CatalogRequest
+	(*Flush)(nil),                    // 31: ledgerline.wire.Flush
+	(*Expect)(nil),                   // 32: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 33: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 35: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 36: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 37: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 38: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 39: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 40: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 41: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 42: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 43: ledgerline.wire.BucketReply
+	(*FlushReply)(nil),               // 44: ledgerline.wire.FlushReply
+	(*SampleReply)(nil),              // 45: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 46: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 47: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 48: ledgerline.wire.InspectReply
+	(*LogEnd)(nil),                   // 49: ledgerline.wire.LogEnd
+	(*api.CheckReplicasReply)(nil),   // 50: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 51: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1610,41 +1633,44 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	21, // 19: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
 	22, // 20: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
 	23, // 21: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	24, // 22: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	25, // 23: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	26, // 24: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	21, // 25: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	27, // 26: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	28, // 27: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	29, // 28: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	5,  // 29: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	30, // 30: ledgerline.wire.Request.flush:type_name -> ledgerline.wire.Flush
-	31, // 31: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	32, // 32: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	33, // 33: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	34, // 34: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	21, // 35: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	35, // 36: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	36, // 37: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	37, // 38: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	38, // 39: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	39, // 40: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	40, // 41: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	24, // 42: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	41, // 43: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	42, // 44: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
-	43, // 45: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	44, // 46: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	45, // 47: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	46, // 48: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	47, // 49: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
-	48, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	49, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	24, // 22: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
+	24, // 23: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
+	25, // 24: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	26, // 25: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	27, // 26: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	21, // 27: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	28, // 28: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	29, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	30, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	5,  // 31: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	31, // 32: ledgerline.wire.Request.flush:type_name -> ledgerline.wire.Flush
+	32, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	33, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	34, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	35, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	21, // 37: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	36, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	37, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	38, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	39, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	40, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	41, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	25, // 44: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	42, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	43, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	44, // 47: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
+	45, // 48: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	46, // 49: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	47, // 50: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	48, // 51: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	49, // 52: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
+	50, // 53: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	51, // 54: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1680,6 +1706,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Query)(nil),
 		(*Request_Read)(nil),
 		(*Request_Fetch)(nil),
+		(*Request_Aggregate)(nil),
+		(*Request_Refreshes)(nil),
 		(*Request_Feed)(nil),
 		(*Request_Intent)(nil),
 		(*Request_Chunk)(nil),
@@ -1703,6 +1731,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Query)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Feed)(nil),
+		(*Reply_Refreshes)(nil),
 		(*Reply_Bucket)(nil),
 		(*Reply_Flush)(nil),
 		(*Reply_Sample)(nil),

@@ -55,9 +55,6 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.CallerChecks = m.CallerChecks
 	r.Leadership = m.Leadership.CloneVT()
 	r.Urgent = m.Urgent
-	r.NextHop = m.NextHop
-	r.Origin = m.Origin
-	r.Batch = m.Batch
 	r.VectorHash = m.VectorHash
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
@@ -333,6 +330,24 @@ func (m *Request_Fetch) CloneVT() isRequest_Op {
 	}
 	r := new(Request_Fetch)
 	r.Fetch = m.Fetch.CloneVT()
+	return r
+}
+
+func (m *Request_Aggregate) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Aggregate)(nil)
+	}
+	r := new(Request_Aggregate)
+	r.Aggregate = m.Aggregate.CloneVT()
+	return r
+}
+
+func (m *Request_Refreshes) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Refreshes)(nil)
+	}
+	r := new(Request_Refreshes)
+	r.Refreshes = m.Refreshes.CloneVT()
 	return r
 }
 
@@ -621,6 +636,15 @@ func (m *Reply_Feed) CloneVT() isReply_Result {
 	return r
 }
 
+func (m *Reply_Refreshes) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Refreshes)(nil)
+	}
+	r := new(Reply_Refreshes)
+	r.Refreshes = m.Refreshes.CloneVT()
+	return r
+}
+
 func (m *Reply_Bucket) CloneVT() isReply_Result {
 	if m == nil {
 		return (*Reply_Bucket)(nil)
@@ -781,15 +805,6 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if !this.Leadership.EqualVT(that.Leadership) {
-		return false
-	}
-	if this.NextHop != that.NextHop {
-		return false
-	}
-	if this.Origin != that.Origin {
-		return false
-	}
-	if this.Batch != that.Batch {
 		return false
 	}
 	if this.VectorHash != that.VectorHash {
@@ -1714,6 +1729,56 @@ func (this *Request_Flush) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Aggregate) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Aggregate)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Aggregate, that.Aggregate; p != q {
+		if p == nil {
+			p = &Refreshes{}
+		}
+		if q == nil {
+			q = &Refreshes{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Refreshes) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Refreshes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Refreshes, that.Refreshes; p != q {
+		if p == nil {
+			p = &Refreshes{}
+		}
+		if q == nil {
+			q = &Refreshes{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_CheckReplicas) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_CheckReplicas)
 	if !ok {
@@ -2177,6 +2242,31 @@ func (this *Reply_Flush) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
+func (this *Reply_Refreshes) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Refreshes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Refreshes, that.Refreshes; p != q {
+		if p == nil {
+			p = &RefreshesReply{}
+		}
+		if q == nil {
+			q = &RefreshesReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Reply_Chunk) EqualVT(thatIface isReply_Result) bool {
 	that, ok := thatIface.(*Reply_Chunk)
 	if !ok {
@@ -2361,32 +2451,6 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc1
-	}
-	if m.Batch {
-		i--
-		if m.Batch {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.Origin != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.NextHop != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextHop))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.Leadership != nil {
 		size, err := m.Leadership.MarshalToSizedBufferVT(dAtA[:i])
@@ -3302,6 +3366,48 @@ func (m *Request_Flush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Aggregate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Aggregate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Aggregate != nil {
+		size, err := m.Aggregate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_Refreshes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Refreshes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Refreshes != nil {
+		size, err := m.Refreshes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_CheckReplicas) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3806,6 +3912,27 @@ func (m *Reply_Flush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Reply_Refreshes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Refreshes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Refreshes != nil {
+		size, err := m.Refreshes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reply_Chunk) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3921,15 +4048,6 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Leadership != nil {
 		l = m.Leadership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.NextHop != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextHop))
-	}
-	if m.Origin != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
-	}
-	if m.Batch {
-		n += 3
 	}
 	if m.VectorHash != 0 {
 		n += 10
@@ -4426,6 +4544,30 @@ func (m *Request_Flush) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Aggregate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Aggregate != nil {
+		l = m.Aggregate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_Refreshes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Refreshes != nil {
+		l = m.Refreshes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_CheckReplicas) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4687,6 +4829,18 @@ func (m *Reply_Flush) SizeVT() (n int) {
 	_ = l
 	if m.Flush != nil {
 		l = m.Flush.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Refreshes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Refreshes != nil {
+		l = m.Refreshes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5391,64 +5545,6 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Body = &Envelope_Cancel{Cancel: b}
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextHop", wireType)
-			}
-			m.NextHop = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextHop |= api.NodeID(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
-			}
-			m.Origin = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Origin |= api.NodeID(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Batch = bool(v != 0)
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VectorHash", wireType)
@@ -6817,6 +6913,88 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_Flush{Flush: v}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Aggregate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Aggregate); ok {
+				if err := oneof.Aggregate.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Refreshes{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_Aggregate{Aggregate: v}
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refreshes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Refreshes); ok {
+				if err := oneof.Refreshes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Refreshes{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_Refreshes{Refreshes: v}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextHop", wireType)
@@ -7796,6 +7974,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Result = &Reply_Flush{Flush: v}
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refreshes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Refreshes); ok {
+				if err := oneof.Refreshes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RefreshesReply{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Refreshes{Refreshes: v}
 			}
 			iNdEx = postIndex
 		case 31:

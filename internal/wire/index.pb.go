@@ -366,8 +366,6 @@ type Fetch struct {
 	FullDisk *FullDisk `protobuf:"bytes,15,opt,name=full_disk,json=fullDisk,proto3" json:"full_disk,omitempty"`
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	// Nobody waits for the answer, so it may wait to share a ReadIndex round, or a batching proxy's frame.
-	Routine bool `protobuf:"varint,9,opt,name=routine,proto3" json:"routine,omitempty"`
 	// That of the index shard's leader.
 	Term api.Term `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	// That of `received`.
@@ -471,13 +469,6 @@ func (x *Fetch) GetSpreads() []*api.Spread {
 	return nil
 }
 
-func (x *Fetch) GetRoutine() bool {
-	if x != nil {
-		return x.Routine
-	}
-	return false
-}
-
 func (x *Fetch) GetTerm() api.Term {
 	if x != nil {
 		return x.Term
@@ -495,6 +486,115 @@ func (x *Fetch) GetTimeline() uint64 {
 func (x *Fetch) GetChunksReadAt() []*Position {
 	if x != nil {
 		return x.ChunksReadAt
+	}
+	return nil
+}
+
+// Refreshes are fetches that travel together: from an index shard to an aggregator, one for
+// each source of its span, and from there to a source, one for each index shard.
+type Refreshes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard at the far end of each. On the way to a source, also the node that leads it.
+	Shards []api.ShardID `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Nodes  []api.NodeID  `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Each is a Fetch, which the aggregator does not read.
+	Fetches       [][]byte `protobuf:"bytes,3,rep,name=fetches,proto3" json:"fetches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refreshes) Reset() {
+	*x = Refreshes{}
+	mi := &file_internal_wire_index_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refreshes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refreshes) ProtoMessage() {}
+
+func (x *Refreshes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refreshes.ProtoReflect.Descriptor instead.
+func (*Refreshes) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Refreshes) GetShards() []api.ShardID {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Refreshes) GetNodes() []api.NodeID {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Refreshes) GetFetches() [][]byte {
+	if x != nil {
+		return x.Fetches
+	}
+	return nil
+}
+
+type RefreshesReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Feed without mutations for each fetch. It is empty if the index shard must ask that source itself.
+	Feeds         [][]byte `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefreshesReply) Reset() {
+	*x = RefreshesReply{}
+	mi := &file_internal_wire_index_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefreshesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefreshesReply) ProtoMessage() {}
+
+func (x *RefreshesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_index_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefreshesReply.ProtoReflect.Descriptor instead.
+func (*RefreshesReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RefreshesReply) GetFeeds() [][]byte {
+	if x != nil {
+		return x.Feeds
 	}
 	return nil
 }
@@ -526,7 +626,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +638,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[5]
+	mi := &file_internal_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +651,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Feed) GetAfter() api.LSN {
@@ -644,7 +744,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +756,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[6]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +769,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Flush) GetSources() []api.ShardID {
@@ -696,7 +796,7 @@ type FlushReply struct {
 
 func (x *FlushReply) Reset() {
 	*x = FlushReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +808,7 @@ func (x *FlushReply) String() string {
 func (*FlushReply) ProtoMessage() {}
 
 func (x *FlushReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[7]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +821,7 @@ func (x *FlushReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushReply.ProtoReflect.Descriptor instead.
 func (*FlushReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FlushReply) GetLagMs() uint32 {
@@ -745,7 +845,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +857,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[8]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +870,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Intent) GetKey() []byte {
@@ -819,7 +919,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +931,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[9]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +944,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetEntries() []*Mutation {
@@ -894,7 +994,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1006,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1019,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkReply) GetWaitUs() uint32 {
@@ -950,7 +1050,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1062,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1075,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -1013,7 +1113,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1125,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1138,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadReply) GetRecords() [][]byte {
@@ -1085,7 +1185,7 @@ type BucketReply struct {
 
 func (x *BucketReply) Reset() {
 	*x = BucketReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[13]
+	mi := &file_internal_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1197,7 @@ func (x *BucketReply) String() string {
 func (*BucketReply) ProtoMessage() {}
 
 func (x *BucketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[13]
+	mi := &file_internal_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1210,7 @@ func (x *BucketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketReply.ProtoReflect.Descriptor instead.
 func (*BucketReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketReply) GetKeys() [][]byte {
@@ -1165,7 +1265,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_wire_index_proto_msgTypes[14]
+	mi := &file_internal_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1277,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[14]
+	mi := &file_internal_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1290,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sample) GetDefinition() *api.IndexDefinition {
@@ -1216,7 +1316,7 @@ type SampleReply struct {
 
 func (x *SampleReply) Reset() {
 	*x = SampleReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[15]
+	mi := &file_internal_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1328,7 @@ func (x *SampleReply) String() string {
 func (*SampleReply) ProtoMessage() {}
 
 func (x *SampleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[15]
+	mi := &file_internal_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1341,7 @@ func (x *SampleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleReply.ProtoReflect.Descriptor instead.
 func (*SampleReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SampleReply) GetRows() uint64 {
@@ -1308,7 +1408,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\bFullDisk\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12/\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xf0\x03\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xd6\x03\n" +
 	"\x05Fetch\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12'\n" +
 	"\n" +
@@ -1322,12 +1422,18 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x126\n" +
 	"\tfull_disk\x18\x0f \x01(\v2\x19.ledgerline.wire.FullDiskR\bfullDisk\x12/\n" +
-	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
-	"\aroutine\x18\t \x01(\bR\aroutine\x12\x1c\n" +
+	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x1c\n" +
 	"\x04term\x18\n" +
 	" \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
 	"\btimeline\x18\v \x01(\x06R\btimeline\x12?\n" +
-	"\x0echunks_read_at\x18\f \x03(\v2\x19.ledgerline.wire.PositionR\fchunksReadAt\"\xe7\x02\n" +
+	"\x0echunks_read_at\x18\f \x03(\v2\x19.ledgerline.wire.PositionR\fchunksReadAt\"l\n" +
+	"\tRefreshes\x12#\n" +
+	"\x06shards\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\x12 \n" +
+	"\x05nodes\x18\x02 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x05nodes\x12\x18\n" +
+	"\afetches\x18\x03 \x03(\fR\afetches\"&\n" +
+	"\x0eRefreshesReply\x12\x14\n" +
+	"\x05feeds\x18\x01 \x03(\fR\x05feeds\"\xe7\x02\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\x05after\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05after\x12!\n" +
 	"\athrough\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\athrough\x127\n" +
@@ -1405,7 +1511,7 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_index_proto_goTypes = []any{
 	(Mutation_Op)(0),            // 0: ledgerline.wire.Mutation.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
@@ -1413,34 +1519,36 @@ var file_internal_wire_index_proto_goTypes = []any{
 	(*Position)(nil),            // 3: ledgerline.wire.Position
 	(*FullDisk)(nil),            // 4: ledgerline.wire.FullDisk
 	(*Fetch)(nil),               // 5: ledgerline.wire.Fetch
-	(*Feed)(nil),                // 6: ledgerline.wire.Feed
-	(*Flush)(nil),               // 7: ledgerline.wire.Flush
-	(*FlushReply)(nil),          // 8: ledgerline.wire.FlushReply
-	(*Intent)(nil),              // 9: ledgerline.wire.Intent
-	(*Chunk)(nil),               // 10: ledgerline.wire.Chunk
-	(*ChunkReply)(nil),          // 11: ledgerline.wire.ChunkReply
-	(*Read)(nil),                // 12: ledgerline.wire.Read
-	(*ReadReply)(nil),           // 13: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),         // 14: ledgerline.wire.BucketReply
-	(*Sample)(nil),              // 15: ledgerline.wire.Sample
-	(*SampleReply)(nil),         // 16: ledgerline.wire.SampleReply
-	(api.Disk_State)(0),         // 17: ledgerline.v1.Disk.State
-	(*api.Spread)(nil),          // 18: ledgerline.v1.Spread
-	(*api.IndexDefinition)(nil), // 19: ledgerline.v1.IndexDefinition
+	(*Refreshes)(nil),           // 6: ledgerline.wire.Refreshes
+	(*RefreshesReply)(nil),      // 7: ledgerline.wire.RefreshesReply
+	(*Feed)(nil),                // 8: ledgerline.wire.Feed
+	(*Flush)(nil),               // 9: ledgerline.wire.Flush
+	(*FlushReply)(nil),          // 10: ledgerline.wire.FlushReply
+	(*Intent)(nil),              // 11: ledgerline.wire.Intent
+	(*Chunk)(nil),               // 12: ledgerline.wire.Chunk
+	(*ChunkReply)(nil),          // 13: ledgerline.wire.ChunkReply
+	(*Read)(nil),                // 14: ledgerline.wire.Read
+	(*ReadReply)(nil),           // 15: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),         // 16: ledgerline.wire.BucketReply
+	(*Sample)(nil),              // 17: ledgerline.wire.Sample
+	(*SampleReply)(nil),         // 18: ledgerline.wire.SampleReply
+	(api.Disk_State)(0),         // 19: ledgerline.v1.Disk.State
+	(*api.Spread)(nil),          // 20: ledgerline.v1.Spread
+	(*api.IndexDefinition)(nil), // 21: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.wire.Mutation.op:type_name -> ledgerline.wire.Mutation.Op
 	1,  // 1: ledgerline.wire.Mutation.attempt:type_name -> ledgerline.wire.Attempt
-	17, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
+	19, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
 	4,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
-	18, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
+	20, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
 	3,  // 5: ledgerline.wire.Fetch.chunks_read_at:type_name -> ledgerline.wire.Position
 	2,  // 6: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
 	1,  // 7: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
 	1,  // 8: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
 	2,  // 9: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
 	3,  // 10: ledgerline.wire.Chunk.read_at:type_name -> ledgerline.wire.Position
-	19, // 11: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	21, // 11: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1453,15 +1561,15 @@ func file_internal_wire_index_proto_init() {
 	if File_internal_wire_index_proto != nil {
 		return
 	}
-	file_internal_wire_index_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_wire_index_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

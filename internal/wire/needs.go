@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Priority says how soon a request must be served.
 type Priority int
 
@@ -8,21 +10,17 @@ const (
 	Normal Priority = iota
 	// Urgent ones are the steps of a lookup. They overtake the others, and so do their replies.
 	Urgent
-	// Routine ones have nobody waiting for them. They may wait to share a ReadIndex round, or a frame, with others.
+	// Routine ones have nobody waiting for them. They may wait to share a frame with others.
 	Routine
 )
 
 // Priority follows from the operation, instead of being a field, so that no caller can forget it or claim more.
 func (r *Request) Priority() Priority {
-	switch op := r.GetOp().(type) {
+	switch r.GetOp().(type) {
 	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_Flush, *Request_AskIndex:
 		return Urgent
 	case *Request_Feed:
 		return Routine
-	case *Request_Fetch:
-		if op.Fetch.Routine {
-			return Routine
-		}
 	}
 	return Normal
 }
@@ -41,4 +39,15 @@ func (r *Request) MayUseLeaderLease() bool {
 		return op.Intent.Mark
 	}
 	return false
+}
+
+// GatherTime is how long an aggregator collects refreshes. Index shards send theirs at their first tick after a common time.
+const GatherTime = 75 * time.Millisecond
+
+// Dwell returns how long a shard holds a request on purpose.
+func (r *Request) Dwell() time.Duration {
+	if r.GetAggregate() != nil {
+		return GatherTime
+	}
+	return 0
 }

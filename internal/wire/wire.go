@@ -66,3 +66,19 @@ func MustReread(m Decodable, data []byte) {
 func (a *Attempt) Before(b *Attempt) bool {
 	return a.GetTerm() < b.GetTerm() || a.GetTerm() == b.GetTerm() && a.GetSequence() < b.GetSequence()
 }
+
+// Pieces is a list of serialized messages that share a few buffers.
+type Pieces struct {
+	All    [][]byte
+	buffer []byte
+}
+
+// Add appends a message. A nil one is empty.
+func (p *Pieces) Add(m Message) {
+	const bufferBytes = 2 << 10
+	if size := m.SizeVT(); cap(p.buffer) < size {
+		p.buffer = make([]byte, 0, max(size, bufferBytes))
+	}
+	piece := Append(p.buffer, m)
+	p.All, p.buffer = append(p.All, piece), piece[len(piece):]
+}

@@ -55,6 +55,12 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 	}
 }
 
+func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Feed, sent time.Duration) {
+	if feed.GetLease() {
+		w.truth.granted = append(w.truth.granted, grant{source, fetch.Term, feed.Through, sent + wire.SourceLeaseTime})
+	}
+}
+
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
 	for _, e := range c.Mutations {

@@ -198,7 +198,6 @@ func (m *machine) start(run uint64) {
 		Applying:           p.applying,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
 		Checks:             m.checks,
-		ProxyAbove:         m.proxyAbove,
 		Seed:               m.rand.Uint64() | 1,
 		Offload:            func(work func()) { p.later(m.diskLatency(), work) },
 	})

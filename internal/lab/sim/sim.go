@@ -165,8 +165,8 @@ type settings struct {
 	// In a succession each machine in turn gets an empty disk, until the last gets an old one.
 	succession bool
 	// A grown cluster had one founder.
-	grown      bool
-	proxyAbove int
+	grown       bool
+	spanSources int
 	// Where clocks are drifting, some run fast. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
@@ -200,7 +200,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		hotReads:           oneOf(s, 0, 50),
 		maxBucketRows:      oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
-		proxyAbove:         oneOf(s, 0, 0, 1),
+		spanSources:        oneOf(s, 0, 2, 3),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
 		upgrading:          s.chance(20),

@@ -75,7 +75,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_BASE:
 		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, Retention: p.retention})
 	case api.Shard_INDEX:
-		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows})
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, SpanSources: p.spanSources})
 	}
 	return w
 }
@@ -189,7 +189,7 @@ type watchedEnv struct {
 }
 
 func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	if held := e.process.fetchesHeldUntil - e.process.now; held > 0 && req.GetFetch() != nil {
+	if held := e.process.fetchesHeldUntil - e.process.now; held > 0 && (req.GetFetch() != nil || req.GetAggregate() != nil) {
 		e.After(held, func() { e.Call(to, req, timeout, done) })
 		return
 	}
@@ -221,8 +221,14 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		if marked := reply.GetMarkedInTerm(); marked != 0 && marked < term {
 			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
-		if feed := reply.GetFeed(); feed.GetLease() {
-			w.truth.granted = append(w.truth.granted, grant{to, req.GetFetch().Term, feed.Through, sent + wire.SourceLeaseTime})
+		w.noteGrant(to, req.GetFetch(), reply.GetFeed(), sent)
+		if all := req.GetAggregate(); all != nil {
+			for i, encoded := range reply.GetRefreshes().GetFeeds() {
+				fetch, feed := &wire.Fetch{}, &wire.Feed{}
+				wire.MustDecode(fetch, all.Fetches[i])
+				wire.MustDecode(feed, encoded)
+				w.noteGrant(all.Shards[i], fetch, feed, sent)
+			}
 		}
 		done(reply)
 	}

@@ -38,7 +38,8 @@ type Answer struct {
 
 // Answered takes an answer. Only a Lossy driver may pass one twice, or one to a try that was withdrawn.
 func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
-	r.Heard(a.Node, a.Via, now)
+	r.now = now
+	r.heard(a.Node, a.Via)
 	rt, try := c.route, c.take(a.Node, a.Via)
 	switch code := a.Err.GetCode(); {
 	case code == api.Error_NOT_LEADER, code == api.Error_SHARD_GONE && r.policy.Persistent:

@@ -35,6 +35,8 @@ type Call struct {
 	// Timeout bounds the call. Shards are told to give up sooner by Margin, so that their reasons arrive in time.
 	Timeout, Margin time.Duration
 
+	// Dwell is how long the shard holds the request on purpose, which is no sign of trouble.
+	Dwell time.Duration
 	// Write marks a client's write, which takes effect once under its request id.
 	Write bool
 	// Retry says that the caller may have sent the write before.
@@ -44,8 +46,6 @@ type Call struct {
 	Hedge bool
 	// First, unless 0, is a replica to ask first. The leader is asked once that has refused, or is suspect or slow.
 	First api.NodeID
-	// Routine says that nobody waits for the answer, so the call may go through a batching proxy.
-	Routine bool
 
 	progress
 }
@@ -76,8 +76,6 @@ type progress struct {
 type Try struct {
 	// Node has the replica that is to serve it. Via, unless 0, is the node that forwards it there.
 	Node, Via api.NodeID
-	// Batch lets Via hold it until its next tick.
-	Batch bool
 	// Retry must be set in a write. It has the shard log even a refusal, which then holds for every try.
 	Retry bool
 	// toLeader is set unless the try is a hedge, a probe of a follower, or for Call.First.
@@ -99,10 +97,10 @@ func (c *Call) Tries() []Try { return c.tries }
 // InDoubt reports whether the call is a write of which some try may have taken effect, or yet may.
 func (c *Call) InDoubt() bool { return c.Write && (c.inDoubt || len(c.tries) > 0) }
 
-// find returns the place of the try that is out by some way, or -1. A batched try may be answered by either way.
+// find returns the place of the try that is out by some way, or -1.
 func (c *Call) find(node, via api.NodeID) int {
 	for i := range c.tries {
-		if t := &c.tries[i]; t.Node == node && (t.Via == via || t.Batch) {
+		if t := &c.tries[i]; t.Node == node && t.Via == via {
 			return i
 		}
 	}
@@ -146,11 +144,8 @@ func (r *Router) advance(c *Call) {
 
 // sendFirst sends the first try elsewhere than straight to the leader, if the call asks for that and it can be done.
 func (r *Router) sendFirst(c *Call) {
-	switch leader := c.route.leader; {
-	case c.First != 0 && c.First != leader && r.cluster.Health(c.First) < Suspect:
+	if c.First != 0 && c.First != c.route.leader && r.cluster.Health(c.First) < Suspect {
 		_ = r.send(c, Try{Node: c.First})
-	case c.Routine:
-		r.sendBatched(c)
 	}
 }
 
@@ -211,8 +206,6 @@ func (r *Router) send(c *Call, t Try) *api.Error {
 	t.Retry = c.Write && (c.InDoubt() || t.Via != 0)
 	t.Timeout, t.sentAt = c.lastSend-r.now, r.now
 	switch {
-	case t.Batch:
-		t.resendAt = r.now + batchedWithin
 	case !r.policy.Lossy && t.Via == 0:
 		t.resendAt = Never
 	case t.toLeader:
@@ -229,8 +222,6 @@ func (r *Router) send(c *Call, t Try) *api.Error {
 	if t.Via != 0 {
 		// The links between nodes may deliver it twice, so even its refusal speaks of one copy only.
 		c.inDoubt = true
-	} else {
-		r.noteLink(t.Node)
 	}
 	return nil
 }

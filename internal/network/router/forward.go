@@ -4,41 +4,24 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 // A try may be forwarded: it is sent to one node, which passes it on to another, and the answer comes back the
 // same way. The node in the middle decides nothing, and is only a stretch of network that may lose or delay it.
-// There are two reasons to forward.
 //
-// To bypass a broken link. A leader goes on leading though some client cannot reach it, and moving it would only trade
+// It bypasses a broken link. A leader goes on leading though some client cannot reach it, and moving it would only trade
 // that client for another. So the client goes by way of the replica that names the leader, or a gateway by way of its
 // own node, if that has a detour. journal/detours.md has the numbers.
-//
-// To share frames. Every index shard refreshes every source. In a large cluster each such pair is a pair of nodes, and the
-// frames cost more than the work. So a routine call goes through a batching proxy, one for each group of nodes, which
-// passes on at its next tick all that it has for a node. journal/scale.md has the numbers.
 
 const (
 	// bypassAfter outlasts the silence after which followers give up a leader that is really gone.
 	bypassAfter = 400 * time.Millisecond
 	// A missed node is forgotten if nobody names it for missedFor, and a bypass if it brings no answer for bypassFor.
 	missedFor, bypassFor = time.Second, 10 * time.Second
-
-	// A batched call waits for three ticks: the proxy's twice, and the ReadIndex round's.
-	// After this long it is sent directly, well in time to renew a lease.
-	batchedWithin = 400 * time.Millisecond
-	// A node is called directly once in this long, or twice it. That keeps the
-	// link open for marks and pushes, which should not wait for a new one.
-	linkInterval = 10 * time.Second
 )
 
 type forwarding struct {
 	bypasses map[api.NodeID]bypass // by the node that is out of reach
-	// proxies has a node for each proxy group, chosen by proxiesOf. It is nil in a small cluster.
-	proxies     []api.NodeID
-	proxiesOf   *topology.View
-	linkedUntil map[api.NodeID]time.Duration
 }
 
 // bypass is kept for a node that replicas name as their leader, and that does not answer us.
@@ -96,9 +79,8 @@ func (r *Router) considerBypass(c *Call, replica api.NodeID) bool {
 	return changed
 }
 
-// Heard notes by which way an answer has come. Answered does that too, so this is for an answer whose call has ended.
-func (r *Router) Heard(node, via api.NodeID, now time.Duration) {
-	r.now = now
+// heard notes by which way an answer has come.
+func (r *Router) heard(node, via api.NodeID) {
 	if len(r.bypasses) == 0 {
 		return
 	}
@@ -106,27 +88,6 @@ func (r *Router) Heard(node, via api.NodeID, now time.Duration) {
 	case 0:
 		delete(r.bypasses, node)
 	case r.bypasses[node].via:
-		r.bypasses[node] = bypass{via: via, since: now, until: now + bypassFor}
-	}
-}
-
-// sendBatched sends a call's first try through a batching proxy, if there is one that will do.
-func (r *Router) sendBatched(c *Call) {
-	if view := r.cluster.View(); view != r.proxiesOf {
-		r.proxiesOf, r.proxies = view, view.Proxies(r.policy.ProxyAbove)
-	}
-	leader := c.route.leader
-	if r.proxies == nil || r.now >= r.linkedUntil[leader] || r.via(leader) != 0 || r.reach(leader) >= Suspect {
-		return
-	}
-	proxy := r.proxies[topology.ProxyGroup(leader)]
-	if r.cluster.Health(proxy) < Suspect && r.send(c, Try{Node: leader, Via: proxy, Batch: true, toLeader: true}) == nil {
-		c.slowAt += batchedWithin
-	}
-}
-
-func (r *Router) noteLink(node api.NodeID) {
-	if r.proxies != nil {
-		r.linkedUntil[node] = r.now + linkInterval + time.Duration(r.rand.Int64N(int64(linkInterval)))
+		r.bypasses[node] = bypass{via: via, since: r.now, until: r.now + bypassFor}
 	}
 }

@@ -73,14 +73,11 @@ type Policy struct {
 	ProbeLive bool
 	// Bypass reaches a leader that does not answer by way of a replica that names it. Nodes have detours instead.
 	Bypass bool
-	// ProxyAbove is the size of cluster above which routine calls go through batching proxies.
-	ProxyAbove int
 }
 
 // ClientPolicy is for an application's requests, over connections that report what they lose.
 var ClientPolicy = Policy{
 	Persistent: true, ProbeLive: true, Bypass: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
-	ProxyAbove: math.MaxInt,
 }
 
 // Router holds a driver's open calls. The driver bounds how many there are.
@@ -102,14 +99,14 @@ type Router struct {
 func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 	r := &Router{policy: policy, cluster: cluster, rand: rng}
 	r.routes, r.nextProbe = map[api.ShardID]*route{}, Never
-	r.bypasses, r.linkedUntil = map[api.NodeID]bypass{}, map[api.NodeID]time.Duration{}
+	r.bypasses = map[api.NodeID]bypass{}
 	return r
 }
 
 // Start begins a call. The router keeps it until it calls Done.
 func (r *Router) Start(c *Call, now time.Duration) {
 	r.now = now
-	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + r.policy.SlowAfter, waitingAt: -1, dueAt: Never}
+	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + c.Dwell + r.policy.SlowAfter, waitingAt: -1, dueAt: Never}
 	c.deadline, c.lastSend = now+c.Timeout, now+c.Timeout-c.Margin
 	c.tries = c.space[:0]
 	heap.Push(&r.open, c)

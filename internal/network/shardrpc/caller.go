@@ -5,7 +5,6 @@
 package shardrpc
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// DefaultProxyAbove is the size of cluster up to which frames are shared well enough without batching proxies.
-	DefaultProxyAbove = 64
 	// The other replicas are asked once a node of unknown health has been silent for this long, and then at every tick.
 	slowAfter, slowProbeInterval = 100 * time.Millisecond, 25 * time.Millisecond
 )
@@ -60,9 +57,9 @@ type call struct {
 
 var idleCalls = sync.Pool{New: func() any { return &call{} }}
 
-// New makes a caller. It uses batching proxies in a cluster of over proxyAbove nodes.
-func New(l *sched.Lane, node Node, proxyAbove int) *Caller {
-	policy := router.Policy{Lossy: true, SlowAfter: slowAfter, SlowProbeInterval: slowProbeInterval, ProxyAbove: proxyAbove}
+// New makes a caller.
+func New(l *sched.Lane, node Node) *Caller {
+	policy := router.Policy{Lossy: true, SlowAfter: slowAfter, SlowProbeInterval: slowProbeInterval}
 	// Ids start at random, so that no reply meant for an earlier process is taken.
 	return &Caller{lane: l, node: node, router: router.New(policy, cluster{node}, l.Rand()), open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8}
 }
@@ -76,7 +73,7 @@ func (r *Caller) Call(from, to api.ShardID, req *wire.Request, timeout time.Dura
 func (r *Caller) CallFor(parent Parent, from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	c := r.newCall(parent, from, to, req, timeout, done)
 	// Every call is hedged, since a follower that cannot serve it holds it until the election is over.
-	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Hedge: true, Routine: req.Priority() == wire.Routine}
+	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Dwell: req.Dwell(), Hedge: true}
 	r.router.Start(&c.Call, r.lane.Now())
 }
 
@@ -96,13 +93,9 @@ func (r *Caller) newCall(parent Parent, from, to api.ShardID, req *wire.Request,
 
 // Receive takes an envelope that answers a call.
 func (r *Caller) Receive(from api.NodeID, e *wire.Envelope) {
-	answer := router.Answer{Node: cmp.Or(e.Origin, from)}
-	if e.Origin != 0 {
-		answer.Via = from
-	}
+	answer := router.Answer{Node: from}
 	switch c := r.open[e.Call]; {
 	case c == nil:
-		r.router.Heard(answer.Node, answer.Via, r.lane.Now())
 	case e.Leadership != nil:
 		c.leaderAnswered(answer.Node, e.Leadership, e.GetReply())
 	case e.GetReply() == nil:
@@ -130,7 +123,7 @@ func (c *call) answered(answer router.Answer, reply *wire.Reply) {
 }
 
 func (c *call) Send(t router.Try) (uint64, *api.Error) {
-	if !c.sent && t.Via == 0 && c.envelope.GetRequest().OnlyReads() {
+	if !c.sent && c.envelope.GetRequest().OnlyReads() {
 		c.askFollowers(t.Node)
 	} else {
 		c.stopChecking()
@@ -141,11 +134,7 @@ func (c *call) Send(t router.Try) (uint64, *api.Error) {
 			node.Missed(out.Hop())
 		}
 	}
-	e := c.envelope
-	if t.Via != 0 {
-		e = withNextHop(e, t.Node, t.Batch)
-	}
-	c.caller.node.Send(t.Hop(), e)
+	c.caller.node.Send(t.Node, c.envelope)
 	return 0, nil
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	shard = 7
 	// These are the router's.
-	resendAfter, batchedWithin, linkInterval = 700 * time.Millisecond, 400 * time.Millisecond, 10 * time.Second
+	resendAfter = 700 * time.Millisecond
 )
 
 // caller is a node that calls a shard on nodes 1 to 3, of which 1 should lead.
@@ -28,15 +28,15 @@ type caller struct {
 	asked  []api.NodeID
 	missed []api.NodeID
 	id     uint64 // of the last call
-	// last is the last envelope sent, and forwarded the last that had a next hop.
-	last, forwarded *wire.Envelope
-	replies         []*wire.Reply
+	// last is the last envelope sent.
+	last    *wire.Envelope
+	replies []*wire.Reply
 }
 
 func newCaller(t *testing.T) *caller {
 	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	c := &caller{t: t, peers: map[api.NodeID]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
-	c.Caller = New(sched.NewLoop(c).NewLane(1, nil, nil), c, 3)
+	c.Caller = New(sched.NewLoop(c).NewLane(1, nil, nil), c)
 	c.call()
 	c.hasAsked(1)
 	return c
@@ -51,9 +51,6 @@ func (c *caller) Missed(node api.NodeID) { c.missed = append(c.missed, node) }
 
 func (c *caller) Send(node api.NodeID, e *wire.Envelope) {
 	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
-	if e.NextHop != 0 {
-		c.forwarded = e
-	}
 }
 
 func (c *caller) call() {

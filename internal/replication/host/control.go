@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/detour"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
-	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -23,16 +22,15 @@ const nodeLog = 0
 const endInterval = time.Second
 
 // control is the node's own lane. It runs the agent and the liveness monitor,
-// tells the workers what those learn, forwards for other nodes, and keeps the log within its size.
+// tells the workers what those learn, finds detours, and keeps the log within its size.
 type control struct {
 	*endpoint
-	agent     shard.Agent
-	monitor   *liveness.Monitor
-	finder    *detour.Finder
-	forwarder shardrpc.Forwarder
-	logs      *raftlog.Writer
-	log       *raftlog.Log
-	meta      *wire.NodeMeta
+	agent   shard.Agent
+	monitor *liveness.Monitor
+	finder  *detour.Finder
+	logs    *raftlog.Writer
+	log     *raftlog.Log
+	meta    *wire.NodeMeta
 	// firstRun says that the store is known never to have had a log before.
 	firstRun   bool
 	work       uint64 // commands and barriers, up to the last tick
@@ -107,7 +105,6 @@ func (c *control) start() {
 		c.tickMonitor()
 		c.finder.Tick(c.Now())
 		c.caller.Tick()
-		c.forwarder.Flush(c)
 		c.agent.Tick()
 		c.compact()
 	})

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -74,7 +73,7 @@ func (d *batch) reset() {
 func newEndpoint(h *Host, owner sched.Owner) *endpoint {
 	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}}
 	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
-	p.caller = shardrpc.New(p.lane, p, cmp.Or(h.cfg.ProxyAbove, shardrpc.DefaultProxyAbove))
+	p.caller = shardrpc.New(p.lane, p)
 	h.endpoints = append(h.endpoints, p)
 	return p
 }
@@ -103,7 +102,26 @@ func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) 
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) { p.send(node, e, patienceOf(e)) }
+func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
+	if node == p.host.cfg.Node {
+		p.local = append(p.local, e)
+		return
+	}
+	d := p.batches[node]
+	if d == nil {
+		d = &batch{node: node}
+		p.batches[node] = d
+	}
+	patience := patienceOf(e)
+	if len(d.frame) == 0 {
+		p.filled = append(p.filled, d)
+		d.patience = patience
+	}
+	d.patience = min(d.patience, patience)
+	size := e.SizeVT()
+	d.makeRoom(size)
+	d.frame = appendEnvelope(d.frame, e, size)
+}
 
 // routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
 var routinePatience, normalPatience = replica.Trial("TRIAL_LAZY", 50*time.Millisecond), replica.Trial("TRIAL_WINDOW", 0)
@@ -117,26 +135,6 @@ func patienceOf(e *wire.Envelope) time.Duration {
 		return routinePatience
 	}
 	return normalPatience
-}
-
-func (p *endpoint) send(node api.NodeID, e *wire.Envelope, patience time.Duration) {
-	if node == p.host.cfg.Node {
-		p.local = append(p.local, e)
-		return
-	}
-	d := p.batches[node]
-	if d == nil {
-		d = &batch{node: node}
-		p.batches[node] = d
-	}
-	if len(d.frame) == 0 {
-		p.filled = append(p.filled, d)
-		d.patience = patience
-	}
-	d.patience = min(d.patience, patience)
-	size := e.SizeVT()
-	d.makeRoom(size)
-	d.frame = appendEnvelope(d.frame, e, size)
 }
 
 func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
@@ -177,8 +175,6 @@ func (p *endpoint) receiveAll(from api.NodeID, envelopes []*wire.Envelope, urgen
 
 func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {
 	switch {
-	case e.NextHop != 0:
-		p.host.control.forwarder.Take(p, from, e)
 	case e.GetRequest() != nil:
 		p.take(from, e)
 	case e.Call != 0 && !e.GetCancel():
@@ -190,7 +186,7 @@ func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {
 
 func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 	var req *shard.Request
-	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: cmp.Or(e.Origin, from), Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
+	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: from, Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
 		if e.Call == 0 {
 			return
 		}
@@ -199,7 +195,7 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		if reply.Error == nil {
 			answer.Leadership = req.Leadership
 		}
-		p.send(shardrpc.WayBack(from, e, answer), answer, patienceOf(e))
+		p.Send(from, answer)
 	})
 	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory
 	p.serve(e.ToShard, req)

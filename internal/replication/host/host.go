@@ -102,8 +102,6 @@ type Config struct {
 	Postpone func() bool
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard api.ShardID, replica api.ReplicaID, e *raftpb.Entry)
-	// ProxyAbove may be lowered, to have a cluster of few nodes use batching proxies.
-	ProxyAbove int
 }
 
 // Host is safe for concurrent use.

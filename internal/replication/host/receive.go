@@ -157,7 +157,7 @@ func (h *Host) workerOf(id api.ShardID) *worker {
 }
 
 func (h *Host) endpointOf(e *wire.Envelope) *endpoint {
-	if e.ToShard == 0 || e.NextHop != 0 {
+	if e.ToShard == 0 {
 		return h.control.endpoint
 	}
 	return h.workerOf(e.ToShard).endpoint

@@ -26,13 +26,10 @@ type rounds struct {
 	round   uint64 // the last one started
 	sentAt  time.Duration
 	wanted  bool
-	// passed are the routine barriers that have passed, and whose work has yet to run.
-	passed []func()
 }
 
 type barrierRound struct {
 	round, index uint64
-	routine      bool
 	done         func()
 }
 
@@ -49,11 +46,9 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		done()
 		return
 	}
-	c, routine := &t.rounds, req.Priority() == wire.Routine
-	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, routine: routine, done: done})
-	if !routine {
-		t.wantRound()
-	}
+	c := &t.rounds
+	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done})
+	t.wantRound()
 }
 
 // useLease reports whether this replica is sure to lead, and has applied all that it has committed.
@@ -98,11 +93,10 @@ func (t *term) startRound() {
 	t.releaseBarriers()
 }
 
-// tickRounds starts a round if somebody still has none, or the last one seems lost, or to renew the lease.
+// tickRounds starts a round if the last one seems lost, or to renew the lease.
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
-	n := len(c.waiting)
-	if t.lease.Wanted(now) || n > 0 && (c.waiting[n-1].round > c.round || now-c.sentAt >= roundRetry) {
+	if t.lease.Wanted(now) || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}
 }
@@ -147,31 +141,6 @@ func (t *term) releaseBarriers() {
 		}
 		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
 		invariant.Check(t.r.applied.Term == t.number, "a leader reads only once it has applied every earlier term")
-		if first.routine {
-			t.postpone(first.done)
-		} else {
-			first.done()
-		}
+		first.done()
 	}
-}
-
-// postpone runs routine work in an ordinary event. A round's answer is urgent and cannot yield, and
-// one frame of them may release the refreshes of every index shard at every one of the node's base shards.
-func (t *term) postpone(done func()) {
-	c, lane := &t.rounds, t.r.set.Lane
-	c.passed = append(c.passed, done)
-	if len(c.passed) > 1 {
-		return
-	}
-	lane.Post(func() {
-		passed := c.passed
-		c.passed = nil
-		for _, done := range passed {
-			if !t.current() {
-				return
-			}
-			done()
-			lane.Yield()
-		}
-	})
 }

@@ -285,7 +285,7 @@ func (e env) After(d time.Duration, f func()) {
 }
 
 func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	if req.GetFetch() != nil {
+	if req.GetFetch() != nil || req.GetAggregate() != nil {
 		e.r.set.Counters.Fetches.Add(1)
 	}
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {

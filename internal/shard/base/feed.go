@@ -13,8 +13,8 @@ import (
 
 // Index shards pull, but a fetch is also a subscription: until the next one, the
 // leader pushes each change as it commits. So a change costs one message and no
-// wait, and an idle pair costs one fetch for each refresh. The index shard sees
-// any gap, and stays in charge of its checkpoint and its pace.
+// wait, and an idle pair a few bytes in each refresh (aggregate.go). The index shard
+// sees any gap, and stays in charge of its checkpoint and its pace.
 
 const (
 	// A subscription ends this long after its fetch, or once this much has been pushed.
@@ -75,28 +75,47 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 }
 
 func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {
-	b := l.build(fetch.Build)
-	if b == nil {
+	switch b := l.build(fetch.Build); {
+	case b == nil:
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "shard %d does not keep build %d", l.id, fetch.Build))
-		return
-	}
-	if req.Answered() {
-		return
-	}
-	if !l.hasAllOf(fetch) {
+	case req.Answered():
+	case !l.hasAllOf(fetch):
 		invariant.Check(afterBarrier, "only a leader that has passed a barrier says that a change is lost")
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
-		return
+	default:
+		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: l.subscribe(b, req.From, fetch, afterBarrier)}})
 	}
-	f, now := l.feedOf(b, req.From.Shard), l.term.Now()
+}
+
+// answerRefreshes takes an aggregator's fetches, after a barrier. It answers those that only renew a subscription.
+func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
+	var feeds wire.Pieces
+	var fetch wire.Fetch
+	for i, encoded := range all.Fetches {
+		fetch = wire.Fetch{}
+		wire.MustReread(&fetch, encoded)
+		from, b := shard.Address{Node: all.Nodes[i], Shard: all.Shards[i]}, l.build(fetch.Build)
+		if b == nil || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) {
+			feeds.Add((*wire.Feed)(nil))
+			continue
+		}
+		l.hear(b, from.Shard, &fetch)
+		feeds.Add(l.subscribe(b, from, &fetch, true))
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: &wire.RefreshesReply{Feeds: feeds.All}}})
+}
+
+// subscribe returns the answer to a fetch, and has later changes pushed if that leaves none out.
+func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool) *wire.Feed {
+	f, now := l.feedOf(b, from.Shard), l.term.Now()
 	var reply *wire.Feed
-	if fetch.InStep && f.subscriber == req.From {
+	if fetch.InStep && f.subscriber == from {
 		// The next push still follows on from the last, for it may overtake this reply.
 		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved}
 	} else {
 		// Twice what has been logged since the last fetch, or a shard that is behind might never catch up.
 		limit := min(max(2*(l.state.LogEnd-f.logEnd), usualBytesRead), maxBytesRead)
-		reply = l.feed(b, req.From.Shard, fetch.Received, int(limit))
+		reply = l.feed(b, from.Shard, fetch.Received, int(limit))
 		f.sent = reply.Through
 	}
 	l.nameTimeline(reply)
@@ -105,14 +124,14 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 	f.fetchedAt = now
 	f.logEnd = l.state.LogEnd
 	if !reply.More && !reply.Trimmed {
-		f.subscriber = req.From
+		f.subscriber = from
 		f.pushed = 0
 		reply.Current = afterBarrier
 		if afterBarrier && fetch.WantsLease {
 			reply.Lease = l.grant(b, f, fetch.Term, now)
 		}
 	}
-	req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: reply}})
+	return reply
 }
 
 func (l *leader) feedOf(b *build, to api.ShardID) *feed {

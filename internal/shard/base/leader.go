@@ -23,6 +23,7 @@ type leader struct {
 
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
+	round  *round                            // nil unless refreshes are being gathered
 
 	// fullDisk is the fullest of this shard's disks, as of the last tick. After
 	// indexDisksFullUntil, every index shard's report of a full disk has run out.
@@ -67,6 +68,10 @@ func (l *leader) Serve(req *shard.Request) {
 		l.fetch(req, op.Fetch)
 	case *wire.Request_AwaitIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
+	case *wire.Request_Aggregate:
+		l.aggregate(req, op.Aggregate)
+	case *wire.Request_Refreshes:
+		l.term.Barrier(req, func() { l.answerRefreshes(req, op.Refreshes) })
 	case *wire.Request_Expect:
 		l.term.Barrier(req, func() { l.expect(req, op.Expect) })
 	case *wire.Request_Repair:

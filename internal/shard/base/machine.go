@@ -24,6 +24,7 @@
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
 //	feed.go      shipping changes to index shards
+//	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind

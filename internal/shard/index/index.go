@@ -41,6 +41,8 @@ type Options struct {
 	MaxBucketRows int
 	// CacheBytes bounds what a unique index keeps in memory of the values last asked for, and another index's top-N cache.
 	CacheBytes cache.Size
+	// SpanSources may be set, so that even the few shards of a small table are refreshed through aggregators.
+	SpanSources int
 }
 
 func (o Options) forQueries() query.Options {

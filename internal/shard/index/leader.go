@@ -62,7 +62,7 @@ func (l *leader) start() {
 		l.term = withoutLeaderLease{l.term}
 	}
 	o := l.options
-	l.ingest = ingest.New(l.state, l.term, l.log, l, ingest.Options{MaxChangesPerSecond: o.MaxChangesPerSecond, CacheBytes: o.CacheBytes})
+	l.ingest = ingest.New(l.state, l.term, l.log, l, ingest.Options{MaxChangesPerSecond: o.MaxChangesPerSecond, CacheBytes: o.CacheBytes, SpanSources: o.SpanSources})
 	l.claims = unique.NewClaims(l.state, l.term, l.log, l.ingest)
 	l.witness = unique.NewWitness(l.state, l.term, l.log, l.ingest)
 	l.hotspots = hotspot.New(l.state, l.term, l.log, l.ingest, hotspot.Options{HotRate: o.HotRate, HotReads: o.HotReads})

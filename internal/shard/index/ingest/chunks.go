@@ -62,9 +62,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk)
 		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source)}}})
 		if chunk.Done {
 			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.
-			s := in.sources[source]
-			s.refreshAt = 0
-			in.awaitLSN(s, chunk.Lsn, &wait{done: func() {}})
+			in.awaitLSN(in.sources[source], chunk.Lsn, &wait{done: func() {}})
 		}
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -13,13 +13,7 @@ import (
 // It also tells the source of this shard's checkpoint, backlog and spreads.
 
 const (
-	// Each source is fetched from this often. Changes do not wait for that, as they are pushed, but the reported lag does.
-	refreshInterval = 500 * time.Millisecond
-	// Until a source is scanned nobody needs its lag or lease, so its subscription need only be kept from lapsing.
-	scanningRefresh = 3 * refreshInterval
-	// While there is a backlog, the sources hear of it this often.
-	announceInterval = 100 * time.Millisecond
-	fetchTimeout     = 2 * time.Second
+	fetchTimeout = 2 * time.Second
 	// A fetch that did not help is repeated no sooner than this.
 	refetchPause = 20 * time.Millisecond
 	// If it failed, or its answer had to be dropped, the pause is this long.
@@ -30,24 +24,6 @@ const (
 func (in *Ingester) Announce() {
 	for _, s := range in.sources {
 		in.fetch(s)
-	}
-}
-
-// refresh renews a source's subscription, its lease and the proof of being current with it.
-//
-// Each proxy group of nodes has its own phase of the wall clock, at which all index shards refresh the
-// sources that the group leads. So their fetches share frames and ReadIndex rounds, and no index shard
-// sends hundreds at once. A wrong clock only spoils that sharing.
-func (in *Ingester) refresh(s *source) {
-	group := topology.ProxyGroup(in.term.View().Shard(s.shard).GetPreferredLeader())
-	phase := time.Duration(group) * refreshInterval * 382 / 1000 // The golden ratio spaces any number of groups evenly.
-	past := time.Duration((uint64(in.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
-	s.refreshAt = in.term.Now() + refreshInterval - past
-	if !in.state.Scanned(s.position) {
-		s.refreshAt += scanningRefresh - refreshInterval
-	}
-	if !s.fetching && !s.refreshing {
-		in.send(s, &wire.Fetch{Routine: s.inStep}, &s.refreshing)
 	}
 }
 
@@ -75,24 +51,10 @@ func (in *Ingester) fetch(s *source) {
 	}
 }
 
-// send fills in what all fetches say, and sends one. The flag is set until its answer has come.
+// send sends a fetch straight to its source. The flag is set until its answer has come.
 func (in *Ingester) send(s *source, fetch *wire.Fetch, underWay *bool) {
-	fetch.Build = in.state.Index.Build
-	fetch.Term = in.term.Number()
-	fetch.Checkpoint = in.state.Checkpoint(s.position)
-	fetch.Received = s.received
-	fetch.Timeline = s.timeline
-	fetch.ChunksReadAt = in.state.ChunksAhead(s.position)
-	fetch.InStep = s.inStep
-	fetch.WantsLease = in.wantsLease(s)
-	fetch.BacklogMs = uint32(in.queue.backlog.Milliseconds())
-	fetch.Spreads = in.state.Spreads()
-	fetch.FullDisk = in.term.FullDisk()
-
 	*underWay = true
-	in.fetchesSent++
-	number, sent := in.fetchesSent, freshness.Now(in.term)
-	latestTerm := in.state.LatestTerm(s.position)
+	asked := in.ask(s, fetch, freshness.Now(in.term))
 	in.term.Call(s.shard, &wire.Request{Op: &wire.Request_Fetch{Fetch: fetch}}, fetchTimeout, func(reply *wire.Reply) {
 		*underWay = false
 		feed := reply.GetFeed()
@@ -100,26 +62,58 @@ func (in *Ingester) send(s *source, fetch *wire.Fetch, underWay *bool) {
 			s.pausedUntil = in.term.Now() + refetchPause + failurePause
 			return
 		}
-		// Either side may have been restored from older backups than the other. A source that has only gone
-		// back to an earlier term has all its changes, but its claims would be refused as already decided.
-		if feed.Diverged || feed.Current && feed.Resolved.GetTerm() < latestTerm {
-			in.askForRebuild(s, "the index has changes that its table has lost")
-			return
-		}
-		if feed.Scanned && !in.state.Scanned(s.position) {
-			in.askForRebuild(s, "the index has lost the end of its table's scan")
-			return
-		}
-		var fetched *fetchTime
-		if feed.Current {
-			s.refuteWaits(feed.Through, number)
-			fetched = &fetchTime{sent: sent, lease: feed.Lease}
-		} else if feed.Through < fetch.Needed && !feed.More {
+		if !feed.Current && feed.Through < fetch.Needed && !feed.More {
 			s.pausedUntil = in.term.Now() + refetchPause
 		}
 		if !reply.Follower && feed.After <= s.received {
 			s.inStep = true
 		}
-		in.receive(s, feed, fetched)
+		in.answered(asked, feed)
 	})
+}
+
+// asked is what must be remembered of a fetch until it is answered.
+type asked struct {
+	source     *source
+	number     uint64
+	sent       freshness.Instant
+	latestTerm api.Term
+}
+
+// ask fills in what all fetches say.
+func (in *Ingester) ask(s *source, fetch *wire.Fetch, now freshness.Instant) asked {
+	fetch.Build = in.state.Index.Build
+	fetch.Term = in.term.Number()
+	fetch.Checkpoint = in.state.Checkpoint(s.position)
+	fetch.Received = s.received
+	fetch.Timeline = s.timeline
+	fetch.ChunksReadAt = in.state.ChunksAhead(s.position)
+	fetch.InStep = s.inStep
+	fetch.WantsLease = in.wantsLease(s, now.Monotonic)
+	fetch.BacklogMs = uint32(in.queue.backlog.Milliseconds())
+	fetch.Spreads = in.state.Spreads()
+	fetch.FullDisk = in.fullDisk
+	in.fetchesSent++
+	return asked{s, in.fetchesSent, now, in.state.LatestTerm(s.position)}
+}
+
+// answered takes the answer to a fetch.
+func (in *Ingester) answered(a asked, feed *wire.Feed) {
+	s := a.source
+	// Either side may have been restored from older backups than the other. A source that has only gone
+	// back to an earlier term has all its changes, but its claims would be refused as already decided.
+	if feed.Diverged || feed.Current && feed.Resolved.GetTerm() < a.latestTerm {
+		in.askForRebuild(s, "the index has changes that its table has lost")
+		return
+	}
+	if feed.Scanned && !in.state.Scanned(s.position) {
+		in.askForRebuild(s, "the index has lost the end of its table's scan")
+		return
+	}
+	var fetched *fetchTime
+	if feed.Current {
+		s.refuteWaits(feed.Through, a.number)
+		fetched = &fetchTime{sent: a.sent, lease: feed.Lease}
+	}
+	in.receive(s, feed, fetched)
 }

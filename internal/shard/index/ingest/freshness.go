@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"time"
+
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -63,9 +65,9 @@ func (in *Ingester) usesLeases() bool { return !in.state.Index.Definition.CheckO
 // wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
 // It is also false while this shard's log stands still. The leader has then likely lost its majority,
 // so it could acknowledge no mark, and each new lease would hold writes up again.
-func (in *Ingester) wantsLease(s *source) bool {
+func (in *Ingester) wantsLease(s *source, now time.Duration) bool {
 	lastProgress := min(max(s.proven.current.Monotonic, in.startedAt), in.queue.movedAt)
-	return in.usesLeases() && in.term.Now()-lastProgress < wire.SourceLeaseTime
+	return in.usesLeases() && now-lastProgress < wire.SourceLeaseTime
 }
 
 // leases is what one scan knows of them. It saves reading the clocks for each row, and usually finding each row's source.

@@ -7,6 +7,7 @@
 // that still match (P4), and that the entries are never further behind than the lag that it reports (P5).
 //
 //	fetch.go      asking the sources for changes
+//	refresh.go    renewing subscriptions, leases and proofs, a span of sources at a time
 //	queue.go      the way of a change from the network to the log, and the backlog
 //	visible.go    reading changes that are not yet logged
 //	waits.go      waiting for a token, for the present, or for the log
@@ -38,6 +39,8 @@ type Options struct {
 	MaxChangesPerSecond int
 	// CacheBytes bounds the top-N cache.
 	CacheBytes cache.Size
+	// SpanSources, if set, is how many sources share an aggregator, whether or not that saves calls.
+	SpanSources int
 }
 
 // Listener hears of each mutation twice.
@@ -57,6 +60,7 @@ type Ingester struct {
 	options  Options
 
 	sources []*source
+	spans   []*span
 	queue   queue
 	cache   *topn.Cache
 	marks   state.Intents
@@ -67,6 +71,7 @@ type Ingester struct {
 	overall         proven
 	overallOutdated bool
 
+	fullDisk                       *wire.FullDisk // as of the last tick
 	fetchesSent                    uint64
 	startedAt, announcedAt, saveAt time.Duration
 }
@@ -93,7 +98,8 @@ type source struct {
 
 	// There is at most one fetch of each kind under way.
 	fetching, refreshing, fetchingForToken bool
-	refreshAt, pausedUntil                 time.Duration
+	pausedUntil                            time.Duration
+	early                                  *early
 
 	proven   proven
 	waiters  []waiter  // in order of LSN
@@ -114,6 +120,7 @@ func New(s *state.State, term shard.Term, log *state.Proposer, listener Listener
 			timeline: s.Timeline(i), proposedTimeline: s.Timeline(i), proven: nothingProven,
 		})
 	}
+	in.divide()
 	return in
 }
 
@@ -125,10 +132,7 @@ func (in *Ingester) Tick() {
 	if in.state.Lost() {
 		return
 	}
-	announceBacklog := in.queue.backlog > announceInterval && now-in.announcedAt >= announceInterval
-	if announceBacklog {
-		in.announcedAt = now
-	}
+	in.fullDisk = in.term.FullDisk()
 	save := now >= in.saveAt
 	if save {
 		in.saveAt = now + saveInterval + time.Duration(in.term.Rand().Int64N(int64(saveInterval)))
@@ -138,11 +142,10 @@ func (in *Ingester) Tick() {
 		if s.received > s.proposed && (save || in.buildAwaitsCheckpoint(s)) {
 			in.enqueue(s, &wire.Feed{After: s.proposed, Through: s.received}, nil, true)
 		}
+		in.takeEarly(s, now)
 		in.fetchIfNeeded(s)
-		if announceBacklog || now >= s.refreshAt {
-			in.refresh(s)
-		}
 	}
+	in.tickRefreshes(now)
 }
 
 // buildAwaitsCheckpoint reports whether only a later checkpoint keeps the shard from covering a source.

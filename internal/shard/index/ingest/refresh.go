@@ -1,0 +1,135 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A refresh is a fetch that expects no changes. It renews a source's subscription, its lease and the proof of
+// being current with it. The sources are divided into spans, and a span's refreshes go in one call to its
+// aggregator (base/aggregate.go). A source that this fails to refresh is asked directly, so nothing depends on an aggregator.
+
+const (
+	// Each source is refreshed this often. Changes do not wait for that, as they are pushed, but the reported lag does.
+	refreshInterval = 500 * time.Millisecond
+	// While there is a backlog, the sources hear of it this often.
+	announceInterval = 100 * time.Millisecond
+	// An aggregator that takes longer is passed by, well in time to renew the leases.
+	aggregatorTimeout = 400 * time.Millisecond
+	// An answer may overtake the pushes that it follows on from, which wait for company on their link. It waits this long for them.
+	overtakenFor = 3 * shard.TickInterval
+
+	defaultSpanSources = 128
+)
+
+// span is some consecutive sources. The first is their aggregator.
+type span struct {
+	sources []*source
+	// direct says that there are too few pairs of shards for an aggregator to save many calls.
+	direct     bool
+	refreshing bool
+	refreshAt  time.Duration
+}
+
+// early is the answer to a refresh, which has come before a push that it follows on from.
+type early struct {
+	asked
+	feed  *wire.Feed
+	until time.Duration
+}
+
+// divide makes spans of about equal size.
+func (in *Ingester) divide() {
+	size, shards := in.options.SpanSources, len(in.state.Index.Ranges)
+	if size == 0 {
+		size = defaultSpanSources
+	}
+	count := (len(in.sources) + size - 1) / size
+	for i := range count {
+		sources := in.sources[i*len(in.sources)/count : (i+1)*len(in.sources)/count]
+		direct := in.options.SpanSources == 0 && len(sources)*shards < 2*(len(sources)+shards)
+		in.spans = append(in.spans, &span{sources: sources, direct: direct})
+	}
+}
+
+// tickRefreshes sends those that are due. Each span has its own phase of the wall clock, at which all
+// index shards refresh it, so that one round at the aggregator serves them all. A wrong clock only causes more rounds.
+func (in *Ingester) tickRefreshes(now time.Duration) {
+	announce := in.queue.backlog > announceInterval && now-in.announcedAt >= announceInterval
+	if announce {
+		in.announcedAt = now
+	}
+	for i, sp := range in.spans {
+		if now < sp.refreshAt && !announce {
+			continue
+		}
+		phase := time.Duration(i) * refreshInterval / time.Duration(len(in.spans))
+		past := time.Duration((uint64(in.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
+		sp.refreshAt = now + refreshInterval - past
+		if !sp.refreshing {
+			in.refreshSpan(sp)
+		}
+	}
+}
+
+func (in *Ingester) refreshSpan(sp *span) {
+	all, now := &wire.Refreshes{}, freshness.Now(in.term)
+	var fetches wire.Pieces
+	var fetch wire.Fetch
+	var questions []asked
+	for _, s := range sp.sources {
+		if sp.direct || !s.inStep {
+			in.refresh(s)
+			continue
+		}
+		if questions == nil {
+			questions = make([]asked, 0, len(sp.sources))
+		}
+		questions = append(questions, in.ask(s, &fetch, now))
+		all.Shards = append(all.Shards, s.shard)
+		fetches.Add(&fetch)
+	}
+	if len(questions) == 0 {
+		return
+	}
+	all.Fetches, sp.refreshing = fetches.All, true
+	in.term.Call(sp.sources[0].shard, &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}, aggregatorTimeout, func(reply *wire.Reply) {
+		sp.refreshing = false
+		feeds := reply.GetRefreshes().GetFeeds()
+		for i, a := range questions {
+			if i < len(feeds) && len(feeds[i]) > 0 {
+				in.refreshed(a, feeds[i])
+			} else {
+				in.refresh(a.source)
+			}
+		}
+	})
+}
+
+// refresh asks one source directly.
+func (in *Ingester) refresh(s *source) {
+	if !s.fetching && !s.refreshing {
+		in.send(s, &wire.Fetch{}, &s.refreshing)
+	}
+}
+
+func (in *Ingester) refreshed(a asked, encoded []byte) {
+	feed := &wire.Feed{}
+	wire.MustReread(feed, encoded)
+	if s := a.source; feed.After > s.received && s.early == nil {
+		s.early = &early{a, feed, in.term.Now() + overtakenFor}
+	} else {
+		in.answered(a, feed)
+	}
+}
+
+// takeEarly takes an early answer once it follows on, or has waited in vain and so shows a gap.
+func (in *Ingester) takeEarly(s *source, now time.Duration) {
+	if e := s.early; e != nil && (e.feed.After <= s.received || now >= e.until) {
+		s.early = nil
+		in.answered(e.asked, e.feed)
+	}
+}

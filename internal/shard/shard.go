@@ -52,7 +52,7 @@ type Machine interface {
 	Read(Replica) Reader
 }
 
-// Reader serves reads on any replica. A Leader has one of its own, which may know more.
+// Reader serves, on a follower, the few requests whose answers are right however far behind it is.
 type Reader interface {
 	// Read returns false if the request is not for it, so that the caller is sent on to the leader.
 	Read(*Request) bool
@@ -101,10 +101,6 @@ type Env interface {
 // Replica is an Env for any of a shard's replicas.
 type Replica interface {
 	Env
-	// Barrier calls done once this replica has applied all that was committed when it was called.
-	// It is the one way to make a read safe: whatever is answered from the state after that, and was
-	// not decided by a log entry, is linearizable. If it cannot, the host answers the request.
-	Barrier(req *Request, done func())
 	// CallFor is Call for the sake of a request. Once that is abandoned, the call fails, and is cancelled at its shard.
 	CallFor(parent *Request, shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	// RestAfter returns how long an account's bulk work should pause, after a piece that took
@@ -124,6 +120,10 @@ type Term interface {
 	// MajorityGivenUp reports whether an operator has given up most of the voters. They
 	// may have committed anything without the rest, and if they still run they may go on to.
 	MajorityGivenUp() bool
+	// Barrier calls done once this replica has applied all that was committed when it was called.
+	// It is the one way to make a read safe: whatever is answered from the state after that, and was
+	// not decided by a log entry, is linearizable. If it cannot, the host answers the request.
+	Barrier(req *Request, done func())
 	// Propose logs a command, which must not begin with a zero byte. Commands apply in the order proposed, and done,
 	// unless nil, gets each one's result before the next is applied. The bytes are copied.
 	Propose(command []byte, done func(result any))

@@ -566,8 +566,6 @@ type Request struct {
 	NextHop api.NodeID `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
-	// A follower may answer a read, though it must ask its leader how far to catch up.
-	AnyReplica bool `protobuf:"varint,41,opt,name=any_replica,json=anyReplica,proto3" json:"any_replica,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Write
@@ -586,12 +584,10 @@ type Request struct {
 	//	*Request_Sample
 	//	*Request_Catalog
 	//	*Request_Relay
-	//	*Request_Flush
 	//	*Request_Expect
 	//	*Request_Inspect
 	//	*Request_CheckReplicas
 	//	*Request_Repair
-	//	*Request_AskIndex
 	//	*Request_AwaitIntents
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -654,13 +650,6 @@ func (x *Request) GetAccount() uint64 {
 		return x.Account
 	}
 	return 0
-}
-
-func (x *Request) GetAnyReplica() bool {
-	if x != nil {
-		return x.AnyReplica
-	}
-	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -814,15 +803,6 @@ func (x *Request) GetRelay() *Relay {
 	return nil
 }
 
-func (x *Request) GetFlush() *Flush {
-	if x != nil {
-		if x, ok := x.Op.(*Request_Flush); ok {
-			return x.Flush
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetExpect() *Expect {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Expect); ok {
@@ -857,15 +837,6 @@ func (x *Request) GetRepair() *Repair {
 		}
 	}
 	return nil
-}
-
-func (x *Request) GetAskIndex() bool {
-	if x != nil {
-		if x, ok := x.Op.(*Request_AskIndex); ok {
-			return x.AskIndex
-		}
-	}
-	return false
 }
 
 func (x *Request) GetAwaitIntents() bool {
@@ -947,10 +918,6 @@ type Request_Relay struct {
 	Relay *Relay `protobuf:"bytes,19,opt,name=relay,proto3,oneof"`
 }
 
-type Request_Flush struct {
-	Flush *Flush `protobuf:"bytes,23,opt,name=flush,proto3,oneof"`
-}
-
 type Request_Expect struct {
 	Expect *Expect `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
 }
@@ -965,11 +932,6 @@ type Request_CheckReplicas struct {
 
 type Request_Repair struct {
 	Repair *Repair `protobuf:"bytes,22,opt,name=repair,proto3,oneof"`
-}
-
-type Request_AskIndex struct {
-	// From a follower to its leader. It is answered with `read_index`.
-	AskIndex bool `protobuf:"varint,46,opt,name=ask_index,json=askIndex,proto3,oneof"`
 }
 
 type Request_AwaitIntents struct {
@@ -1009,8 +971,6 @@ func (*Request_Catalog) isRequest_Op() {}
 
 func (*Request_Relay) isRequest_Op() {}
 
-func (*Request_Flush) isRequest_Op() {}
-
 func (*Request_Expect) isRequest_Op() {}
 
 func (*Request_Inspect) isRequest_Op() {}
@@ -1018,8 +978,6 @@ func (*Request_Inspect) isRequest_Op() {}
 func (*Request_CheckReplicas) isRequest_Op() {}
 
 func (*Request_Repair) isRequest_Op() {}
-
-func (*Request_AskIndex) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
 
@@ -1093,13 +1051,11 @@ type Reply struct {
 	//	*Reply_Feed
 	//	*Reply_Refreshes
 	//	*Reply_Bucket
-	//	*Reply_Flush
 	//	*Reply_Sample
 	//	*Reply_Catalog
 	//	*Reply_Expect
 	//	*Reply_MarkedInTerm
 	//	*Reply_Inspect
-	//	*Reply_ReadIndex
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
 	Result        isReply_Result `protobuf_oneof:"result"`
@@ -1237,15 +1193,6 @@ func (x *Reply) GetBucket() *BucketReply {
 	return nil
 }
 
-func (x *Reply) GetFlush() *FlushReply {
-	if x != nil {
-		if x, ok := x.Result.(*Reply_Flush); ok {
-			return x.Flush
-		}
-	}
-	return nil
-}
-
 func (x *Reply) GetSample() *SampleReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Sample); ok {
@@ -1286,15 +1233,6 @@ func (x *Reply) GetInspect() *InspectReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Inspect); ok {
 			return x.Inspect
-		}
-	}
-	return nil
-}
-
-func (x *Reply) GetReadIndex() *LogEnd {
-	if x != nil {
-		if x, ok := x.Result.(*Reply_ReadIndex); ok {
-			return x.ReadIndex
 		}
 	}
 	return nil
@@ -1354,10 +1292,6 @@ type Reply_Bucket struct {
 	Bucket *BucketReply `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
 }
 
-type Reply_Flush struct {
-	Flush *FlushReply `protobuf:"bytes,23,opt,name=flush,proto3,oneof"`
-}
-
 type Reply_Sample struct {
 	Sample *SampleReply `protobuf:"bytes,14,opt,name=sample,proto3,oneof"`
 }
@@ -1377,10 +1311,6 @@ type Reply_MarkedInTerm struct {
 
 type Reply_Inspect struct {
 	Inspect *InspectReply `protobuf:"bytes,21,opt,name=inspect,proto3,oneof"`
-}
-
-type Reply_ReadIndex struct {
-	ReadIndex *LogEnd `protobuf:"bytes,46,opt,name=read_index,json=readIndex,proto3,oneof"`
 }
 
 type Reply_CheckReplicas struct {
@@ -1407,8 +1337,6 @@ func (*Reply_Refreshes) isReply_Result() {}
 
 func (*Reply_Bucket) isReply_Result() {}
 
-func (*Reply_Flush) isReply_Result() {}
-
 func (*Reply_Sample) isReply_Result() {}
 
 func (*Reply_Catalog) isReply_Result() {}
@@ -1418,8 +1346,6 @@ func (*Reply_Expect) isReply_Result() {}
 func (*Reply_MarkedInTerm) isReply_Result() {}
 
 func (*Reply_Inspect) isReply_Result() {}
-
-func (*Reply_ReadIndex) isReply_Result() {}
 
 func (*Reply_CheckReplicas) isReply_Result() {}
 
@@ -1477,17 +1403,14 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xd1\n" +
-	"\n" +
+	"\x06ANSWER\x10\x03\"\xe1\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
 	"\bnext_hop\x18\x1e \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x18\n" +
-	"\aaccount\x18( \x01(\x04R\aaccount\x12\x1f\n" +
-	"\vany_replica\x18) \x01(\bR\n" +
-	"anyReplica\x123\n" +
+	"\aaccount\x18( \x01(\x04R\aaccount\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
 	"\x03get\x18\x04 \x01(\v2\x19.ledgerline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +
@@ -1504,18 +1427,16 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
-	"\x05relay\x18\x13 \x01(\v2\x16.ledgerline.wire.RelayH\x00R\x05relay\x12.\n" +
-	"\x05flush\x18\x17 \x01(\v2\x16.ledgerline.wire.FlushH\x00R\x05flush\x121\n" +
+	"\x05relay\x18\x13 \x01(\v2\x16.ledgerline.wire.RelayH\x00R\x05relay\x121\n" +
 	"\x06expect\x18\x14 \x01(\v2\x17.ledgerline.wire.ExpectH\x00R\x06expect\x124\n" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
-	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12\x1d\n" +
-	"\task_index\x18. \x01(\bH\x00R\baskIndex\x12%\n" +
+	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
 	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntentsB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xa0\b\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xb1\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1529,15 +1450,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04read\x18\a \x01(\v2\x1a.ledgerline.wire.ReadReplyH\x00R\x04read\x12+\n" +
 	"\x04feed\x18\b \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x12?\n" +
 	"\trefreshes\x18\x1b \x01(\v2\x1f.ledgerline.wire.RefreshesReplyH\x00R\trefreshes\x126\n" +
-	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x123\n" +
-	"\x05flush\x18\x17 \x01(\v2\x1b.ledgerline.wire.FlushReplyH\x00R\x05flush\x126\n" +
+	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
 	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x120\n" +
 	"\x0emarked_in_term\x18\t \x01(\x04B\b\xca\xf3\x18\x04TermH\x00R\fmarkedInTerm\x129\n" +
-	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x128\n" +
-	"\n" +
-	"read_index\x18. \x01(\v2\x17.ledgerline.wire.LogEndH\x00R\treadIndex\x12J\n" +
+	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
@@ -1588,27 +1506,24 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.Spread)(nil),               // 28: ledgerline.v1.Spread
 	(*Sample)(nil),                   // 29: ledgerline.wire.Sample
 	(*CatalogRequest)(nil),           // 30: ledgerline.wire.CatalogRequest
-	(*Flush)(nil),                    // 31: ledgerline.wire.Flush
-	(*Expect)(nil),                   // 32: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 33: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 35: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 36: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 37: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 38: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 39: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 40: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 41: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 42: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 43: ledgerline.wire.BucketReply
-	(*FlushReply)(nil),               // 44: ledgerline.wire.FlushReply
-	(*SampleReply)(nil),              // 45: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 46: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 47: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 48: ledgerline.wire.InspectReply
-	(*LogEnd)(nil),                   // 49: ledgerline.wire.LogEnd
-	(*api.CheckReplicasReply)(nil),   // 50: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 51: ledgerline.wire.ChunkReply
+	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 35: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 41: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 42: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 47: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 48: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1643,34 +1558,31 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	29, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
 	30, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
 	5,  // 31: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	31, // 32: ledgerline.wire.Request.flush:type_name -> ledgerline.wire.Flush
-	32, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	33, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	34, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	35, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	21, // 37: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	36, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	37, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	38, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	39, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	40, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	41, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	25, // 44: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	42, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	43, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	44, // 47: ledgerline.wire.Reply.flush:type_name -> ledgerline.wire.FlushReply
-	45, // 48: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	46, // 49: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	47, // 50: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	48, // 51: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	49, // 52: ledgerline.wire.Reply.read_index:type_name -> ledgerline.wire.LogEnd
-	50, // 53: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	51, // 54: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	31, // 32: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	32, // 33: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	33, // 34: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	34, // 35: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	21, // 36: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	35, // 37: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	36, // 38: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	37, // 39: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	38, // 40: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	39, // 41: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	40, // 42: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	25, // 43: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	41, // 44: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	42, // 45: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	43, // 46: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	44, // 47: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	45, // 48: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	46, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	47, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	48, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1716,12 +1628,10 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Sample)(nil),
 		(*Request_Catalog)(nil),
 		(*Request_Relay)(nil),
-		(*Request_Flush)(nil),
 		(*Request_Expect)(nil),
 		(*Request_Inspect)(nil),
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
-		(*Request_AskIndex)(nil),
 		(*Request_AwaitIntents)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
@@ -1733,13 +1643,11 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Feed)(nil),
 		(*Reply_Refreshes)(nil),
 		(*Reply_Bucket)(nil),
-		(*Reply_Flush)(nil),
 		(*Reply_Sample)(nil),
 		(*Reply_Catalog)(nil),
 		(*Reply_Expect)(nil),
 		(*Reply_MarkedInTerm)(nil),
 		(*Reply_Inspect)(nil),
-		(*Reply_ReadIndex)(nil),
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
 	}

@@ -240,7 +240,6 @@ func (m *Request) CloneVT() *Request {
 	r.TimeoutMs = m.TimeoutMs
 	r.NextHop = m.NextHop
 	r.Account = m.Account
-	r.AnyReplica = m.AnyReplica
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -435,15 +434,6 @@ func (m *Request_Relay) CloneVT() isRequest_Op {
 	return r
 }
 
-func (m *Request_Flush) CloneVT() isRequest_Op {
-	if m == nil {
-		return (*Request_Flush)(nil)
-	}
-	r := new(Request_Flush)
-	r.Flush = m.Flush.CloneVT()
-	return r
-}
-
 func (m *Request_Expect) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Expect)(nil)
@@ -485,15 +475,6 @@ func (m *Request_Repair) CloneVT() isRequest_Op {
 	}
 	r := new(Request_Repair)
 	r.Repair = m.Repair.CloneVT()
-	return r
-}
-
-func (m *Request_AskIndex) CloneVT() isRequest_Op {
-	if m == nil {
-		return (*Request_AskIndex)(nil)
-	}
-	r := new(Request_AskIndex)
-	r.AskIndex = m.AskIndex
 	return r
 }
 
@@ -654,15 +635,6 @@ func (m *Reply_Bucket) CloneVT() isReply_Result {
 	return r
 }
 
-func (m *Reply_Flush) CloneVT() isReply_Result {
-	if m == nil {
-		return (*Reply_Flush)(nil)
-	}
-	r := new(Reply_Flush)
-	r.Flush = m.Flush.CloneVT()
-	return r
-}
-
 func (m *Reply_Sample) CloneVT() isReply_Result {
 	if m == nil {
 		return (*Reply_Sample)(nil)
@@ -705,15 +677,6 @@ func (m *Reply_Inspect) CloneVT() isReply_Result {
 	}
 	r := new(Reply_Inspect)
 	r.Inspect = m.Inspect.CloneVT()
-	return r
-}
-
-func (m *Reply_ReadIndex) CloneVT() isReply_Result {
-	if m == nil {
-		return (*Reply_ReadIndex)(nil)
-	}
-	r := new(Reply_ReadIndex)
-	r.ReadIndex = m.ReadIndex.CloneVT()
 	return r
 }
 
@@ -1242,9 +1205,6 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Account != that.Account {
 		return false
 	}
-	if this.AnyReplica != that.AnyReplica {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1704,31 +1664,6 @@ func (this *Request_Repair) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
-func (this *Request_Flush) EqualVT(thatIface isRequest_Op) bool {
-	that, ok := thatIface.(*Request_Flush)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Flush, that.Flush; p != q {
-		if p == nil {
-			p = &Flush{}
-		}
-		if q == nil {
-			q = &Flush{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *Request_Aggregate) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_Aggregate)
 	if !ok {
@@ -1806,23 +1741,6 @@ func (this *Request_CheckReplicas) EqualVT(thatIface isRequest_Op) bool {
 		} else if !proto.Equal(p, q) {
 			return false
 		}
-	}
-	return true
-}
-
-func (this *Request_AskIndex) EqualVT(thatIface isRequest_Op) bool {
-	that, ok := thatIface.(*Request_AskIndex)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.AskIndex != that.AskIndex {
-		return false
 	}
 	return true
 }
@@ -2217,31 +2135,6 @@ func (this *Reply_Inspect) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
-func (this *Reply_Flush) EqualVT(thatIface isReply_Result) bool {
-	that, ok := thatIface.(*Reply_Flush)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Flush, that.Flush; p != q {
-		if p == nil {
-			p = &FlushReply{}
-		}
-		if q == nil {
-			q = &FlushReply{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *Reply_Refreshes) EqualVT(thatIface isReply_Result) bool {
 	that, ok := thatIface.(*Reply_Refreshes)
 	if !ok {
@@ -2317,31 +2210,6 @@ func (this *Reply_CheckReplicas) EqualVT(thatIface isReply_Result) bool {
 				return false
 			}
 		} else if !proto.Equal(p, q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *Reply_ReadIndex) EqualVT(thatIface isReply_Result) bool {
-	that, ok := thatIface.(*Reply_ReadIndex)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.ReadIndex, that.ReadIndex; p != q {
-		if p == nil {
-			p = &LogEnd{}
-		}
-		if q == nil {
-			q = &LogEnd{}
-		}
-		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -2903,18 +2771,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.AnyReplica {
-		i--
-		if m.AnyReplica {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.Account != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
 		i--
@@ -3345,27 +3201,6 @@ func (m *Request_Repair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_Flush) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_Flush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Flush != nil {
-		size, err := m.Flush.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xba
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Request_Aggregate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3439,25 +3274,6 @@ func (m *Request_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0xea
 	}
-	return len(dAtA) - i, nil
-}
-func (m *Request_AskIndex) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_AskIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i--
-	if m.AskIndex {
-		dAtA[i] = 1
-	} else {
-		dAtA[i] = 0
-	}
-	i--
-	dAtA[i] = 0x2
-	i--
-	dAtA[i] = 0xf0
 	return len(dAtA) - i, nil
 }
 func (m *Request_AwaitIntents) MarshalToVT(dAtA []byte) (int, error) {
@@ -3891,27 +3707,6 @@ func (m *Reply_Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Reply_Flush) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Reply_Flush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Flush != nil {
-		size, err := m.Flush.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xba
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Reply_Refreshes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3984,27 +3779,6 @@ func (m *Reply_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xea
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Reply_ReadIndex) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Reply_ReadIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ReadIndex != nil {
-		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4285,9 +4059,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.Account != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Account))
 	}
-	if m.AnyReplica {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4532,18 +4303,6 @@ func (m *Request_Repair) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_Flush) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Flush != nil {
-		l = m.Flush.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Request_Aggregate) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4584,15 +4343,6 @@ func (m *Request_CheckReplicas) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	return n
-}
-func (m *Request_AskIndex) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 3
 	return n
 }
 func (m *Request_AwaitIntents) SizeVT() (n int) {
@@ -4821,18 +4571,6 @@ func (m *Reply_Inspect) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Reply_Flush) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Flush != nil {
-		l = m.Flush.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Reply_Refreshes) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4871,18 +4609,6 @@ func (m *Reply_CheckReplicas) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.CheckReplicas)
 		}
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Reply_ReadIndex) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ReadIndex != nil {
-		l = m.ReadIndex.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6872,47 +6598,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_Repair{Repair: v}
 			}
 			iNdEx = postIndex
-		case 23:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Flush", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Op.(*Request_Flush); ok {
-				if err := oneof.Flush.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Flush{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Op = &Request_Flush{Flush: v}
-			}
-			iNdEx = postIndex
 		case 26:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Aggregate", wireType)
@@ -7033,26 +6718,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnyReplica", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AnyReplica = bool(v != 0)
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckReplicas", wireType)
@@ -7110,27 +6775,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_CheckReplicas{CheckReplicas: v}
 			}
 			iNdEx = postIndex
-		case 46:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskIndex", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			b := bool(v != 0)
-			m.Op = &Request_AskIndex{AskIndex: b}
 		case 57:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitIntents", wireType)
@@ -7935,47 +7579,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Result = &Reply_Inspect{Inspect: v}
 			}
 			iNdEx = postIndex
-		case 23:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Flush", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Result.(*Reply_Flush); ok {
-				if err := oneof.Flush.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &FlushReply{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Result = &Reply_Flush{Flush: v}
-			}
-			iNdEx = postIndex
 		case 27:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refreshes", wireType)
@@ -8113,47 +7716,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_CheckReplicas{CheckReplicas: v}
-			}
-			iNdEx = postIndex
-		case 46:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Result.(*Reply_ReadIndex); ok {
-				if err := oneof.ReadIndex.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &LogEnd{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Result = &Reply_ReadIndex{ReadIndex: v}
 			}
 			iNdEx = postIndex
 		default:

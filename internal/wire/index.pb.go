@@ -731,106 +731,6 @@ func (x *Feed) GetScanned() bool {
 	return false
 }
 
-// Flush is from an index shard's follower to its leader. It is answered once the
-// shard's log has the changes up to these LSNs, and all others that the leader has made visible.
-type Flush struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Base shards, and an LSN for each.
-	Sources       []api.ShardID `protobuf:"varint,1,rep,packed,name=sources,proto3" json:"sources,omitempty"`
-	Lsns          []api.LSN     `protobuf:"varint,2,rep,packed,name=lsns,proto3" json:"lsns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Flush) Reset() {
-	*x = Flush{}
-	mi := &file_internal_wire_index_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Flush) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Flush) ProtoMessage() {}
-
-func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
-func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Flush) GetSources() []api.ShardID {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
-}
-
-func (x *Flush) GetLsns() []api.LSN {
-	if x != nil {
-		return x.Lsns
-	}
-	return nil
-}
-
-type FlushReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The lag of what has been logged, at some time after the request came. Absent if it is unknown.
-	LagMs         *uint32 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FlushReply) Reset() {
-	*x = FlushReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FlushReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FlushReply) ProtoMessage() {}
-
-func (x *FlushReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FlushReply.ProtoReflect.Descriptor instead.
-func (*FlushReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *FlushReply) GetLagMs() uint32 {
-	if x != nil && x.LagMs != nil {
-		return *x.LagMs
-	}
-	return 0
-}
-
 // Intent places a claim on a unique value, or a leave mark on an entry of any index.
 type Intent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -845,7 +745,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +757,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[10]
+	mi := &file_internal_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +770,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intent) GetKey() []byte {
@@ -919,7 +819,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +831,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[11]
+	mi := &file_internal_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +844,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetEntries() []*Mutation {
@@ -994,7 +894,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +906,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[12]
+	mi := &file_internal_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +919,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkReply) GetWaitUs() uint32 {
@@ -1050,7 +950,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_wire_index_proto_msgTypes[13]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +962,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[13]
+	mi := &file_internal_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +975,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Read) GetKeys() [][]byte {
@@ -1113,7 +1013,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[14]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1025,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[14]
+	mi := &file_internal_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1038,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadReply) GetRecords() [][]byte {
@@ -1185,7 +1085,7 @@ type BucketReply struct {
 
 func (x *BucketReply) Reset() {
 	*x = BucketReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[15]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1097,7 @@ func (x *BucketReply) String() string {
 func (*BucketReply) ProtoMessage() {}
 
 func (x *BucketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[15]
+	mi := &file_internal_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1110,7 @@ func (x *BucketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketReply.ProtoReflect.Descriptor instead.
 func (*BucketReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketReply) GetKeys() [][]byte {
@@ -1265,7 +1165,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_wire_index_proto_msgTypes[16]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1177,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[16]
+	mi := &file_internal_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1190,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sample) GetDefinition() *api.IndexDefinition {
@@ -1316,7 +1216,7 @@ type SampleReply struct {
 
 func (x *SampleReply) Reset() {
 	*x = SampleReply{}
-	mi := &file_internal_wire_index_proto_msgTypes[17]
+	mi := &file_internal_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1228,7 @@ func (x *SampleReply) String() string {
 func (*SampleReply) ProtoMessage() {}
 
 func (x *SampleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_index_proto_msgTypes[17]
+	mi := &file_internal_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1241,7 @@ func (x *SampleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleReply.ProtoReflect.Descriptor instead.
 func (*SampleReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SampleReply) GetRows() uint64 {
@@ -1446,14 +1346,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bdiverged\x18\n" +
 	" \x01(\bR\bdiverged\x12\x18\n" +
-	"\ascanned\x18\v \x01(\bR\ascanned\"K\n" +
-	"\x05Flush\x12%\n" +
-	"\asources\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\asources\x12\x1b\n" +
-	"\x04lsns\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x04lsns\"3\n" +
-	"\n" +
-	"FlushReply\x12\x1a\n" +
-	"\x06lag_ms\x18\x01 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
-	"\a_lag_ms\"\x7f\n" +
+	"\ascanned\x18\v \x01(\bR\ascanned\"\x7f\n" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
@@ -1511,7 +1404,7 @@ func file_internal_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_index_proto_goTypes = []any{
 	(Mutation_Op)(0),            // 0: ledgerline.wire.Mutation.Op
 	(*Attempt)(nil),             // 1: ledgerline.wire.Attempt
@@ -1522,33 +1415,31 @@ var file_internal_wire_index_proto_goTypes = []any{
 	(*Refreshes)(nil),           // 6: ledgerline.wire.Refreshes
 	(*RefreshesReply)(nil),      // 7: ledgerline.wire.RefreshesReply
 	(*Feed)(nil),                // 8: ledgerline.wire.Feed
-	(*Flush)(nil),               // 9: ledgerline.wire.Flush
-	(*FlushReply)(nil),          // 10: ledgerline.wire.FlushReply
-	(*Intent)(nil),              // 11: ledgerline.wire.Intent
-	(*Chunk)(nil),               // 12: ledgerline.wire.Chunk
-	(*ChunkReply)(nil),          // 13: ledgerline.wire.ChunkReply
-	(*Read)(nil),                // 14: ledgerline.wire.Read
-	(*ReadReply)(nil),           // 15: ledgerline.wire.ReadReply
-	(*BucketReply)(nil),         // 16: ledgerline.wire.BucketReply
-	(*Sample)(nil),              // 17: ledgerline.wire.Sample
-	(*SampleReply)(nil),         // 18: ledgerline.wire.SampleReply
-	(api.Disk_State)(0),         // 19: ledgerline.v1.Disk.State
-	(*api.Spread)(nil),          // 20: ledgerline.v1.Spread
-	(*api.IndexDefinition)(nil), // 21: ledgerline.v1.IndexDefinition
+	(*Intent)(nil),              // 9: ledgerline.wire.Intent
+	(*Chunk)(nil),               // 10: ledgerline.wire.Chunk
+	(*ChunkReply)(nil),          // 11: ledgerline.wire.ChunkReply
+	(*Read)(nil),                // 12: ledgerline.wire.Read
+	(*ReadReply)(nil),           // 13: ledgerline.wire.ReadReply
+	(*BucketReply)(nil),         // 14: ledgerline.wire.BucketReply
+	(*Sample)(nil),              // 15: ledgerline.wire.Sample
+	(*SampleReply)(nil),         // 16: ledgerline.wire.SampleReply
+	(api.Disk_State)(0),         // 17: ledgerline.v1.Disk.State
+	(*api.Spread)(nil),          // 18: ledgerline.v1.Spread
+	(*api.IndexDefinition)(nil), // 19: ledgerline.v1.IndexDefinition
 }
 var file_internal_wire_index_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.wire.Mutation.op:type_name -> ledgerline.wire.Mutation.Op
 	1,  // 1: ledgerline.wire.Mutation.attempt:type_name -> ledgerline.wire.Attempt
-	19, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
+	17, // 2: ledgerline.wire.FullDisk.state:type_name -> ledgerline.v1.Disk.State
 	4,  // 3: ledgerline.wire.Fetch.full_disk:type_name -> ledgerline.wire.FullDisk
-	20, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
+	18, // 4: ledgerline.wire.Fetch.spreads:type_name -> ledgerline.v1.Spread
 	3,  // 5: ledgerline.wire.Fetch.chunks_read_at:type_name -> ledgerline.wire.Position
 	2,  // 6: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
 	1,  // 7: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
 	1,  // 8: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
 	2,  // 9: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
 	3,  // 10: ledgerline.wire.Chunk.read_at:type_name -> ledgerline.wire.Position
-	21, // 11: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	19, // 11: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1561,15 +1452,14 @@ func file_internal_wire_index_proto_init() {
 	if File_internal_wire_index_proto != nil {
 		return
 	}
-	file_internal_wire_index_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_wire_index_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_wire_index_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_index_proto_rawDesc), len(file_internal_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ const (
 // Priority follows from the operation, instead of being a field, so that no caller can forget it or claim more.
 func (r *Request) Priority() Priority {
 	switch r.GetOp().(type) {
-	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay, *Request_Flush, *Request_AskIndex:
+	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay:
 		return Urgent
 	case *Request_Feed:
 		return Routine

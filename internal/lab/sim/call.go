@@ -56,10 +56,10 @@ func (c *client) recordedCall(shard api.ShardID, req *wire.Request, record recor
 		timeout = c.timeout
 	}
 	k := &call{client: c, request: req.CloneVT(), record: record, done: done, began: c.stamp()}
-	k.request.AnyReplica = c.timeout == 0 && c.chance(30)
+	hedge := c.timeout == 0 && c.chance(30)
 	write := req.GetWrite()
 	k.Call = router.Call{
-		Request: k, Shard: shard, Timeout: timeout + margin, Margin: margin, Hedge: k.request.AnyReplica && write == nil,
+		Request: k, Shard: shard, Timeout: timeout + margin, Margin: margin, Hedge: hedge && write == nil,
 		Write: write != nil, Retry: write.GetRetry(), First: c.first,
 	}
 	// Starting at any replica is how a client finds leaders that are cut off.

@@ -19,7 +19,7 @@ func (r *Caller) Forward(parent Parent, shard api.ShardID, req *wire.Request, ti
 	case r.node.View().Node(req.NextHop) == nil:
 		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "this node knows of no node %d to forward to", req.NextHop)})
 	default:
-		next := &wire.Request{CatalogVersion: req.CatalogVersion, Account: req.Account, AnyReplica: req.AnyReplica, Op: req.Op}
+		next := &wire.Request{CatalogVersion: req.CatalogVersion, Account: req.Account, Op: req.Op}
 		c := r.newCall(parent, shard, shard, next, timeout, done)
 		c.forwardedUntil = r.lane.Now() + max(timeout, time.Millisecond)
 		r.node.Send(req.NextHop, c.envelope)

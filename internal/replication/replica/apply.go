@@ -55,9 +55,6 @@ func (r *replica) apply(m *raftpb.Message) {
 	if r.term != nil {
 		r.term.advanced()
 	}
-	if len(r.catchingUp) > 0 {
-		r.releaseCaughtUp()
-	}
 }
 
 // An entry holds many commands, each behind its length.

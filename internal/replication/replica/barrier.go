@@ -13,7 +13,7 @@ import (
 // A barrier is Raft's ReadIndex. On a leader: note the commit index, hear from a majority that no
 // later term has begun, and wait until that index is applied. We do not use the Raft library's
 // ReadIndex, which would wait for the lane on every replica. All the reads of one turn share a round, and all
-// shards' rounds share a frame. A follower asks its leader to do that, and waits for the same index.
+// shards' rounds share a frame.
 //
 // A query of an index, or a leave mark, needs no round while the leader lease holds (package lease). Rounds renew it.
 

@@ -47,7 +47,7 @@ type replica struct {
 	rejoining
 	election
 	requests
-	following
+	reader   shard.Reader
 	incoming *snapshot.Receiver
 	hasher   *consistency.Hasher
 	mendAt   time.Duration
@@ -180,7 +180,6 @@ func (r *replica) tick() {
 	r.hasher.Tick(now)
 	r.tickMend(now)
 	r.tickRejoin(now)
-	r.releaseCaughtUp()
 	r.log.StoreCommit()
 	if r.term != nil {
 		r.term.tick(now)

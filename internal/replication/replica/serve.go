@@ -103,8 +103,6 @@ func (t *term) serve(req *shard.Request) {
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
-	case *wire.Request_AskIndex:
-		t.tellIndex(req)
 	default:
 		t.leader.Serve(req)
 	}

@@ -23,7 +23,7 @@ func (stoppedClock) Now() time.Duration { return 0 }
 func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), following: following{reader: holder{}}}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
 	ask := func() (refusal *api.Error) {
 		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
 		return refusal
@@ -47,7 +47,7 @@ func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), following: following{reader: holder{}}}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
 	hungUp := false
 	fill := func(account uint64) (taken int) {
 		for ; ; taken++ {

@@ -18,7 +18,6 @@
 //	gather.go    proposing for all of a busy node's shards together
 //	barrier.go   making sure that a leader still leads, for reads: ReadIndex, and the leader lease
 //	terms.go     a follower's part in both, off the lane
-//	follow.go    reads on a follower
 //	serve.go     requests, their deadlines, and who answers them
 //	prefetch.go  keeping reads that go to the disk off the lane
 //	load.go      pairing the logs and the states that a start finds

@@ -10,7 +10,10 @@ import (
 )
 
 type leader struct {
-	reader
+	*machine
+	// records holds those last used, by key, as they are stored.
+	records   *cache.Cache
+	oversize  oversize
 	term      shard.Term
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
@@ -40,7 +43,7 @@ type leader struct {
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
-		reader: reader{m, term, cache.New(m.options.CacheBytes), &oversize{}}, term: term, electedAt: term.Now(),
+		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{}, scanners: map[api.BuildID]*scanner{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
@@ -63,7 +66,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_Write:
 		l.write(req, op.Write)
 	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
-		l.serve(req)
+		l.serveRead(req)
 	case *wire.Request_Fetch:
 		l.fetch(req, op.Fetch)
 	case *wire.Request_AwaitIntents:

@@ -18,7 +18,7 @@
 //	timelines.go  telling this shard's changes from any that it has lost
 //	checksum.go  the form in which replicas compare it
 //	spans.go     the times of the request ids that it has forgotten
-//	reader.go    reads, on any replica
+//	reader.go    reads
 //	leader.go    requests, and upkeep
 //	records.go   the records that the leader last used, in memory
 //	write.go     a write, from latch to commit

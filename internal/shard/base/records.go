@@ -14,22 +14,19 @@ import (
 // is applied, and the cache goes with the term: so it never differs from the space.
 
 // read returns a record, whose version is 0 if it is absent.
-func (r reader) read(key []byte) *wire.Stored {
+func (l *leader) read(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
-	if !r.beyondAll(key) {
-		wire.MustReread(stored, r.load(key))
+	if !l.beyondAll(key) {
+		wire.MustReread(stored, l.load(key))
 	}
 	return stored
 }
 
-func (r reader) load(key []byte) []byte {
-	if r.records == nil {
-		return r.space.Get(r.recordKey(key))
-	}
-	value, cached := r.records.Get(key)
+func (l *leader) load(key []byte) []byte {
+	value, cached := l.records.Get(key)
 	if !cached {
-		value = r.space.Get(r.recordKey(key))
-		r.records.Set(key, value)
+		value = l.space.Get(l.recordKey(key))
+		l.records.Set(key, value)
 	}
 	return value
 }

@@ -7,7 +7,7 @@
 // This package only puts the parts together, once for a leader and once for a follower, and gives each request to its part:
 //
 //	state      what is replicated; the other parts can only read it, and propose commands
-//	query      pages and lookups, on any replica
+//	query      pages and lookups; a follower only relays, and finds owners
 //	ingest     the leader's: fetching changes, tokens, lag, source leases and leave marks
 //	unique     the leader's: claims, validating a unique build, and vouching for it after reboots
 //	hotspot    the leader's: finding the values that need spreading, or relays
@@ -76,10 +76,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 }
 
 func (m *machine) Read(env shard.Replica) shard.Reader {
-	s := m.replicated.State
-	queries := query.NewFollower(s, env, newFollowerEntries(s, env), m.options.forQueries())
-	m.replicated.OnFeed = queries.NoteVisible
-	return follower{queries}
+	return query.NewFollower(m.replicated.State, env, m.options.forQueries())
 }
 
 // MarkIncomplete makes an index shard a shard.Derived.

@@ -104,8 +104,6 @@ func (l *leader) Serve(req *shard.Request) {
 		l.queries.Serve(req, op.Relay.Query)
 	case *wire.Request_Bucket:
 		l.queries.Serve(req, op.Bucket)
-	case *wire.Request_Flush:
-		l.flushForFollower(req, op.Flush)
 	case *wire.Request_Inspect:
 		l.inspect(req, op.Inspect)
 	case *wire.Request_Spread:

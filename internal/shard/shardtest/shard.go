@@ -183,11 +183,6 @@ func (sh *Shard) serve(body *wire.Request, from shard.Address, timeout time.Dura
 	sh.offerToFollower(req)
 }
 
-// SubmitToFollower gives a client's request to a follower, which applies each command as it commits.
-func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, respond func(*wire.Reply)) {
-	sh.offerToFollower(sh.newRequest(req, shard.Address{}, timeout, respond))
-}
-
 // newRequest makes a request that ends at its deadline, as the host's do.
 func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
@@ -208,22 +203,11 @@ func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time
 func (sh *Shard) offerToFollower(req *shard.Request) {
 	if sh.follower == nil {
 		sh.follower = sh.restore()
-		sh.reader = sh.follower.Read(following{&env{Shard: sh}})
+		sh.reader = sh.follower.Read(&env{Shard: sh})
 	}
 	if !sh.reader.Read(req) {
 		req.Fail(api.Errorf(api.Error_NOT_LEADER, "a follower does not answer this"))
 	}
-}
-
-// following is the world of a follower.
-type following struct{ *env }
-
-func (f following) Barrier(req *shard.Request, done func()) {
-	if f.leader == nil {
-		req.Fail(api.Errorf(api.Error_NOT_LEADER, "there is no leader"))
-		return
-	}
-	f.leader.Barrier(req, done)
 }
 
 // env is the world as one replica sees it.

@@ -50,14 +50,6 @@ type Lag time.Duration
 // Unknown is the lag while there is no bound. It is greater than every other.
 const Unknown = Lag(math.MaxInt64)
 
-// Plus adds two lags.
-func (l Lag) Plus(other Lag) Lag {
-	if l == Unknown || other == Unknown {
-		return Unknown
-	}
-	return l + other
-}
-
 // Milliseconds rounds up, and is nil if the lag is unknown.
 func (l Lag) Milliseconds() *uint32 {
 	if l == Unknown {

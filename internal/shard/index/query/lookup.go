@@ -27,7 +27,7 @@ const doubtPause = 20 * time.Millisecond
 
 func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 	afterBarrier := func() {
-		s.env.Barrier(req, func() {
+		s.term.Barrier(req, func() {
 			if err := s.state.Refusal(s.env.View()); err != nil {
 				req.Fail(err)
 				return

@@ -1,4 +1,4 @@
-// Package query answers an index's queries, on any replica of an index shard: pages of an ordinary
+// Package query answers an index's queries: pages of an ordinary
 // index, and lookups by a unique value. It changes nothing, and sees the entries through [Entries].
 //
 // It promises that a page reflects its tokens (P3), holds no row that has stopped matching (P4) and says
@@ -30,7 +30,7 @@ import (
 // catalogPause is how often a query looks whether its node has heard that the index is ready.
 const catalogPause = 20 * time.Millisecond
 
-// Entries is an index shard's content, as one replica can offer it to queries.
+// Entries is an index shard's content, as its leader can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
 type Entries interface {
 	// Await calls read once Scan reflects some positions of the sources' logs. It also sees to it
@@ -62,10 +62,12 @@ type Options struct {
 
 // Server answers the queries at one replica. It must not outlive the timers of its Env.
 type Server struct {
-	state    *state.State
-	env      shard.Replica
+	state *state.State
+	env   shard.Replica
+	// These are nil on a follower.
+	term     shard.Term
 	entries  Entries
-	hotspots Hotspots // nil on a follower
+	hotspots Hotspots
 	options  Options
 
 	windows windows
@@ -76,16 +78,14 @@ type Server struct {
 }
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.
-func NewLeader(s *state.State, term shard.Replica, entries Entries, hotspots Hotspots, options Options) *Server {
-	return &Server{state: s, env: term, entries: entries, hotspots: hotspots, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
+func NewLeader(s *state.State, term shard.Term, entries Entries, hotspots Hotspots, options Options) *Server {
+	return &Server{state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
 }
 
-// NewFollower makes the Server of a replica for the times when it does not lead. It is called with TryServe.
-func NewFollower(s *state.State, env shard.Replica, entries Entries, options Options) *Server {
-	return &Server{state: s, env: env, entries: entries, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
+// NewFollower makes the Server of a replica for the times when it does not lead. It is called with Read.
+func NewFollower(s *state.State, env shard.Replica, options Options) *Server {
+	return &Server{state: s, env: env, options: options, windows: windows{}}
 }
-
-func (s *Server) follower() bool { return s.hotspots == nil }
 
 // Serve answers a query from a client, from a relay, or from the first bucket of a spread value.
 func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
@@ -114,7 +114,7 @@ func (s *Server) refuse(req *shard.Request, q *api.QueryRequest, err *api.Error)
 	switch catalog := s.env.View(); {
 	case req.GetQuery() != nil && !req.Answered() && s.state.HoldsUpBuild(catalog):
 		// A refusal that is final spares the client a read of the catalog.
-		s.env.Barrier(req, func() {
+		s.term.Barrier(req, func() {
 			if !s.state.HoldsUpBuild(s.env.View()) {
 				s.Serve(req, q)
 				return
@@ -130,12 +130,12 @@ func (s *Server) refuse(req *shard.Request, q *api.QueryRequest, err *api.Error)
 	}
 }
 
-// TryServe answers a client's query on a follower, or returns false to leave it to the leader, as it does every refusal.
-// It always relays, and answers a lookup that finds its record. The rest needs a barrier, which costs a
-// follower a round trip to its leader, so it serves that only if the caller has asked for any replica.
-func (s *Server) TryServe(req *shard.Request, q *api.QueryRequest) bool {
+// Read answers a client's query on a follower, or returns false to leave it to the leader, as it does every refusal.
+// It relays, and answers a lookup that finds its record. The rest needs a barrier.
+func (s *Server) Read(req *shard.Request) bool {
+	q := req.GetQuery()
 	catalog := s.env.View()
-	if !s.state.Defined() || s.state.Refusal(catalog) != nil {
+	if q == nil || !s.state.Defined() || s.state.Refusal(catalog) != nil {
 		return false
 	}
 	p, err := newPlan(s.state, catalog, q)
@@ -144,8 +144,6 @@ func (s *Server) TryServe(req *shard.Request, q *api.QueryRequest) bool {
 		return false
 	case s.relayable(p):
 		s.relay(req, q, p)
-	case req.AnyReplica && s.state.IsFirstBucket(p.Value):
-		s.serveValue(req, q, p)
 	case s.state.Unique():
 		return s.lookUpHit(req, p.Plan)
 	default:
@@ -160,9 +158,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 		s.lookUp(req, p.Plan) // A lookup is always current, so it need not wait for tokens.
 		return
 	}
-	if !s.follower() {
-		s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
-	}
+	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.state.Width(p.Value)
 	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() {
 		s.servePage(req, q, p)
@@ -175,9 +171,7 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.entries.Await(req, p.positions, func() {
 		s.scatterGather(req, q, p, func(whole page) {
 			answer := whole.asAnswer(p.Plan)
-			if !s.follower() {
-				answer.Relays = s.hotspots.Relays(p.Value)
-			}
+			answer.Relays = s.hotspots.Relays(p.Value)
 			s.reply(req, answer)
 			s.recycle(whole)
 		})
@@ -195,7 +189,7 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 }
 
 func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
-	req.Reply(&wire.Reply{Follower: s.follower(), Result: &wire.Reply_Query{Query: answer}})
+	req.Reply(&wire.Reply{Follower: s.term == nil, Result: &wire.Reply_Query{Query: answer}})
 }
 
 // readRecords reads records at their base shard. If it cannot, the query fails: a row is never left out for being hard to check.

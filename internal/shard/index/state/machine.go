@@ -24,8 +24,6 @@ const (
 // Machine is a State, and the only means of changing it.
 type Machine struct {
 	*State
-	// OnFeed, if set, hears of the mutations of each feed that has been applied. It must not keep the list.
-	OnFeed func(source int, mutations []*wire.Mutation)
 
 	recent map[int]*recentWrites // by source, while it is being scanned
 
@@ -159,9 +157,6 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		m.saved.ResolvedTerms[source] = feed.Resolved.Term
 		m.saved.ResolvedSequences[source] = feed.Resolved.Sequence
 		m.claims.EndBelow(source, feed.Resolved)
-	}
-	if m.OnFeed != nil {
-		m.OnFeed(source, feed.Mutations)
 	}
 	return true
 }

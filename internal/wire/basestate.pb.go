@@ -177,7 +177,9 @@ type Commit struct {
 	// Of the write, to keep with its result.
 	Fingerprint uint64 `protobuf:"fixed64,14,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The leader's timeline. It is left out once a commit has begun that.
-	Timeline      uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// No change up to here is hidden any more.
+	Revealed      api.LSN `protobuf:"varint,13,opt,name=revealed,proto3" json:"revealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Commit) GetFingerprint() uint64 {
 func (x *Commit) GetTimeline() uint64 {
 	if x != nil {
 		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Commit) GetRevealed() api.LSN {
+	if x != nil {
+		return x.Revealed
 	}
 	return 0
 }
@@ -828,6 +837,8 @@ type BaseState struct {
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// No record has ever had a greater key.
 	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// No change up to here is hidden. Of the later ones only their leader knows.
+	Revealed api.LSN `protobuf:"varint,10,opt,name=revealed,proto3" json:"revealed,omitempty"`
 	// The times in the request ids of all results that have expired.
 	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -927,6 +938,13 @@ func (x *BaseState) GetLastKey() []byte {
 	return nil
 }
 
+func (x *BaseState) GetRevealed() api.LSN {
+	if x != nil {
+		return x.Revealed
+	}
+	return 0
+}
+
 func (x *BaseState) GetExpired() []*TimeSpan {
 	if x != nil {
 		return x.Expired
@@ -944,7 +962,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\x9f\x04\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\"\xc4\x04\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -959,7 +977,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	" \x01(\bR\freturnRecord\x12.\n" +
 	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
 	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x1a\n" +
-	"\btimeline\x18\x11 \x01(\x06R\btimeline\"4\n" +
+	"\btimeline\x18\x11 \x01(\x06R\btimeline\x12#\n" +
+	"\brevealed\x18\r \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\"4\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -1000,7 +1019,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
 	"\bTimeSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xf6\x02\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\x9b\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1010,7 +1029,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\tlog_start\x18\x06 \x01(\x04R\blogStart\x12\x17\n" +
 	"\alog_end\x18\a \x01(\x04R\x06logEnd\x12.\n" +
 	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochs\x12\x19\n" +
-	"\blast_key\x18\t \x01(\fR\alastKey\x123\n" +
+	"\blast_key\x18\t \x01(\fR\alastKey\x12#\n" +
+	"\brevealed\x18\n" +
+	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x123\n" +
 	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (

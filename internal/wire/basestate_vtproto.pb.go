@@ -60,6 +60,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.ReturnRecord = m.ReturnRecord
 	r.Fingerprint = m.Fingerprint
 	r.Timeline = m.Timeline
+	r.Revealed = m.Revealed
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -334,6 +335,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Trimmed = m.Trimmed
 	r.LogStart = m.LogStart
 	r.LogEnd = m.LogEnd
+	r.Revealed = m.Revealed
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -475,6 +477,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Refusal, that.Refusal) {
+		return false
+	}
+	if this.Revealed != that.Revealed {
 		return false
 	}
 	if this.Fingerprint != that.Fingerprint {
@@ -842,6 +847,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if string(this.LastKey) != string(that.LastKey) {
 		return false
 	}
+	if this.Revealed != that.Revealed {
+		return false
+	}
 	if len(this.Expired) != len(that.Expired) {
 		return false
 	}
@@ -1002,6 +1010,11 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
 		i--
 		dAtA[i] = 0x71
+	}
+	if m.Revealed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revealed))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Refusal != nil {
 		if vtmsg, ok := interface{}(m.Refusal).(interface {
@@ -1649,6 +1662,11 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
+	if m.Revealed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revealed))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.LastKey) > 0 {
 		i -= len(m.LastKey)
 		copy(dAtA[i:], m.LastKey)
@@ -1807,6 +1825,9 @@ func (m *Commit) SizeVT() (n int) {
 			l = proto.Size(m.Refusal)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Revealed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revealed))
 	}
 	if m.Fingerprint != 0 {
 		n += 9
@@ -2053,6 +2074,9 @@ func (m *BaseState) SizeVT() (n int) {
 	l = len(m.LastKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Revealed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revealed))
 	}
 	if len(m.Expired) > 0 {
 		for _, e := range m.Expired {
@@ -2617,6 +2641,25 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revealed", wireType)
+			}
+			m.Revealed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revealed |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
@@ -4100,6 +4143,25 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revealed", wireType)
+			}
+			m.Revealed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revealed |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)

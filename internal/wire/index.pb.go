@@ -142,6 +142,8 @@ type Mutation struct {
 	Attempt *Attempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Set by a repair, the one change that leaves its record at an older version.
 	RecordVersion api.LSN `protobuf:"varint,9,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	// The entry's leave mark follows the commit, and the change is hidden until then.
+	Invalidates   bool `protobuf:"varint,10,opt,name=invalidates,proto3" json:"invalidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *Mutation) GetRecordVersion() api.LSN {
 		return x.RecordVersion
 	}
 	return 0
+}
+
+func (x *Mutation) GetInvalidates() bool {
+	if x != nil {
+		return x.Invalidates
+	}
+	return false
 }
 
 // Position names a change of a base shard for good. An LSN alone is used again if the shard is set back.
@@ -619,7 +628,9 @@ type Feed struct {
 	// The fetch named a change that the source does not have. Nothing else is set.
 	Diverged bool `protobuf:"varint,10,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The source has logged that every shard of the build has its whole scan. Pushes leave this out.
-	Scanned       bool `protobuf:"varint,11,opt,name=scanned,proto3" json:"scanned,omitempty"`
+	Scanned bool `protobuf:"varint,11,opt,name=scanned,proto3" json:"scanned,omitempty"`
+	// A push ends a leave mark, so pages are slower until it has arrived.
+	EndsMark      bool `protobuf:"varint,12,opt,name=ends_mark,json=endsMark,proto3" json:"ends_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +742,13 @@ func (x *Feed) GetScanned() bool {
 	return false
 }
 
+func (x *Feed) GetEndsMark() bool {
+	if x != nil {
+		return x.EndsMark
+	}
+	return false
+}
+
 // Intent places a claim on a unique value, or a leave mark on an entry of any index.
 type Intent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +756,9 @@ type Intent struct {
 	RecordAt uint32                 `protobuf:"varint,2,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
 	Attempt  *Attempt               `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// It is a leave mark, and not a claim.
-	Mark          bool `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark bool `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Set if the mark follows its commit, whose LSN this is.
+	Committed     api.LSN `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +819,13 @@ func (x *Intent) GetMark() bool {
 		return x.Mark
 	}
 	return false
+}
+
+func (x *Intent) GetCommitted() api.LSN {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
 }
 
 // Chunk is one piece of a source's scan.
@@ -1286,7 +1313,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\"C\n" +
 	"\aAttempt\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xea\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8c\x03\n" +
 	"\bMutation\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12,\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Mutation.OpR\x02op\x12\x10\n" +
@@ -1296,7 +1323,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x06fields\x18\x06 \x01(\fR\x06fields\x12!\n" +
 	"\aversion\x18\a \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x122\n" +
 	"\aattempt\x18\b \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12.\n" +
-	"\x0erecord_version\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\rrecordVersion\"&\n" +
+	"\x0erecord_version\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\rrecordVersion\x12 \n" +
+	"\vinvalidates\x18\n" +
+	" \x01(\bR\vinvalidates\"&\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -1333,7 +1362,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x05nodes\x12\x18\n" +
 	"\afetches\x18\x03 \x03(\fR\afetches\"&\n" +
 	"\x0eRefreshesReply\x12\x14\n" +
-	"\x05feeds\x18\x01 \x03(\fR\x05feeds\"\xe7\x02\n" +
+	"\x05feeds\x18\x01 \x03(\fR\x05feeds\"\x84\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\x05after\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05after\x12!\n" +
 	"\athrough\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\athrough\x127\n" +
@@ -1346,12 +1375,14 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bdiverged\x18\n" +
 	" \x01(\bR\bdiverged\x12\x18\n" +
-	"\ascanned\x18\v \x01(\bR\ascanned\"\x7f\n" +
+	"\ascanned\x18\v \x01(\bR\ascanned\x12\x1b\n" +
+	"\tends_mark\x18\f \x01(\bR\bendsMark\"\xa6\x01\n" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
 	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\bR\x04mark\"\xb9\x01\n" +
+	"\x04mark\x18\x04 \x01(\bR\x04mark\x12%\n" +
+	"\tcommitted\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\tcommitted\"\xb9\x01\n" +
 	"\x05Chunk\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x19\n" +

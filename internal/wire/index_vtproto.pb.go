@@ -51,6 +51,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Version = m.Version
 	r.Attempt = m.Attempt.CloneVT()
 	r.RecordVersion = m.RecordVersion
+	r.Invalidates = m.Invalidates
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -227,6 +228,7 @@ func (m *Feed) CloneVT() *Feed {
 	r.Timeline = m.Timeline
 	r.Diverged = m.Diverged
 	r.Scanned = m.Scanned
+	r.EndsMark = m.EndsMark
 	if rhs := m.Mutations; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -253,6 +255,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.RecordAt = m.RecordAt
 	r.Attempt = m.Attempt.CloneVT()
 	r.Mark = m.Mark
+	r.Committed = m.Committed
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -533,6 +536,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.RecordVersion != that.RecordVersion {
 		return false
 	}
+	if this.Invalidates != that.Invalidates {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -792,6 +798,9 @@ func (this *Feed) EqualVT(that *Feed) bool {
 	if this.Scanned != that.Scanned {
 		return false
 	}
+	if this.EndsMark != that.EndsMark {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -818,6 +827,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if this.Mark != that.Mark {
+		return false
+	}
+	if this.Committed != that.Committed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1166,6 +1178,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Invalidates {
+		i--
+		if m.Invalidates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.RecordVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordVersion))
@@ -1600,6 +1622,16 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndsMark {
+		i--
+		if m.EndsMark {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Scanned {
 		i--
 		if m.Scanned {
@@ -1730,6 +1762,11 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Committed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committed))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Mark {
 		i--
@@ -2298,6 +2335,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.RecordVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordVersion))
 	}
+	if m.Invalidates {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2482,6 +2522,9 @@ func (m *Feed) SizeVT() (n int) {
 	if m.Scanned {
 		n += 2
 	}
+	if m.EndsMark {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2505,6 +2548,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.Mark {
 		n += 2
+	}
+	if m.Committed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Committed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3030,6 +3076,26 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Invalidates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Invalidates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4131,6 +4197,26 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Scanned = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsMark", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsMark = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4288,6 +4374,25 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Mark = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			m.Committed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Committed |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

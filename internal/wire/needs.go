@@ -16,11 +16,13 @@ const (
 
 // Priority follows from the operation, instead of being a field, so that no caller can forget it or claim more.
 func (r *Request) Priority() Priority {
-	switch r.GetOp().(type) {
+	switch op := r.GetOp().(type) {
 	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay:
 		return Urgent
 	case *Request_Feed:
-		return Routine
+		if !op.Feed.EndsMark {
+			return Routine
+		}
 	}
 	return Normal
 }

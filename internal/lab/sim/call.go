@@ -124,6 +124,7 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 			p.do(func() {
 				p.host.Submit(k.Shard, t.request.CloneVT(), nil, func(reply *wire.Reply) {
 					reply = reply.CloneVT()
+					p.noteShown(k.Shard, reply)
 					c.after(latency(), func() { k.answer(t, reply) })
 				})
 			})

@@ -21,6 +21,8 @@ type leases struct {
 	removals []removal
 	// carrying holds the keys of the entries that a write has given their records.
 	carrying map[string]bool
+	// hidden is a base shard's. For each change that nobody has been shown yet, it has what notes its removal.
+	hidden map[api.LSN]func()
 }
 
 type grant struct {
@@ -63,6 +65,7 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
+	c = c.CloneVT()
 	for _, e := range c.Mutations {
 		t := w.process.truths[e.Shard]
 		if t == nil || e.Op == wire.Mutation_RELEASE {
@@ -70,9 +73,27 @@ func (w *watched) noteCommit(c *wire.Commit) {
 		}
 		repair := e.RecordVersion != 0
 		if e.Op == wire.Mutation_DELETE || t.carrying[string(e.Key)] && !repair {
-			t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
+			remove := func() {
+				t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
+			}
+			if e.Invalidates {
+				w.truth.hidden[e.Version] = remove
+			} else {
+				remove()
+			}
 		}
 		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && len(e.Fields) > 0 && w.process.definitionOf(e.Shard).GetUnique()
+	}
+}
+
+// noteShown is called with every answer of a shard. A hidden change counts as a removal from the first that shows it.
+func (w *world) noteShown(id api.ShardID, reply *wire.Reply) {
+	t := w.truths[id]
+	for _, version := range append([]api.LSN{reply.GetWrite().GetVersion(), reply.GetGet().GetVersion()}, reply.GetRead().GetVersions()...) {
+		if t != nil && t.hidden[version] != nil {
+			t.hidden[version]()
+			delete(t.hidden, version)
+		}
 	}
 }
 

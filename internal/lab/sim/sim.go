@@ -167,6 +167,7 @@ type settings struct {
 	// A grown cluster had one founder.
 	grown       bool
 	spanSources int
+	markFirst   bool
 	// Where clocks are drifting, some run fast. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
@@ -201,6 +202,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		maxBucketRows:      oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
 		spanSources:        oneOf(s, 0, 2, 3),
+		markFirst:          s.chance(30),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,
 		upgrading:          s.chance(20),

@@ -38,7 +38,7 @@ type truth struct {
 }
 
 func newTruth() *truth {
-	return &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, carrying: map[string]bool{}}}
+	return &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -73,7 +73,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_CATALOG:
 		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter})
 	case api.Shard_BASE:
-		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, Retention: p.retention})
+		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention})
 	case api.Shard_INDEX:
 		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, SpanSources: p.spanSources})
 	}
@@ -221,6 +221,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		if marked := reply.GetMarkedInTerm(); marked != 0 && marked < term {
 			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
+		w.process.noteShown(to, reply)
 		w.noteGrant(to, req.GetFetch(), reply.GetFeed(), sent)
 		if all := req.GetAggregate(); all != nil {
 			for i, encoded := range reply.GetRefreshes().GetFeeds() {

@@ -309,6 +309,8 @@ type Stats struct {
 	SnapshotsSent, SnapshotsInstalled             uint64
 	// LeasedReads counts the barriers that needed no round.
 	LeasedReads uint64
+	// BaseReads counts the calls that lookups have had to make to base shards.
+	BaseReads uint64
 	// Rebuilds counts the replicas that gave up their state.
 	Rebuilds uint64
 	// Differences counts the consistency checks in which a leader found one.
@@ -332,7 +334,7 @@ func (h *Host) Stats() Stats {
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.Checks.CheckedBytes.Load(), Differences: c.Checks.Differences.Load(),
-		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(), Sick: h.sick.Load(),
+		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(), BaseReads: c.BaseReads.Load(), Sick: h.sick.Load(),
 	}
 	for _, w := range h.workers {
 		stats.Damaged += w.status.Load().damaged

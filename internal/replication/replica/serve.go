@@ -294,6 +294,9 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 }
 
 func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	if req.GetRead() != nil {
+		e.r.set.Counters.BaseReads.Add(1)
+	}
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
 			done(reply)

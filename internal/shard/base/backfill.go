@@ -74,6 +74,7 @@ func (l *leader) startScans() {
 		}
 		switch s := l.scanners[b.Build]; {
 		case s.busy:
+		case l.revealed() < b.scan.Start: // The new index must not show a change that is still hidden.
 		case b.Paused, !l.roomToBackfill(b):
 			s.rows = 0
 		default:

@@ -93,6 +93,26 @@ func (m *machine) feed(b *build, to api.ShardID, after api.LSN, limit int) *wire
 	return feed
 }
 
+// scanChanges visits the mutations of all changes after an LSN. What it lends is valid only during the visit.
+func (m *machine) scanChanges(after api.LSN, visit func(*wire.Mutation)) {
+	each := func(stored []byte) {
+		var batch wire.ChangeBatch
+		wire.MustReread(&batch, stored[batchHeaderBytes:])
+		for _, e := range batch.Mutations {
+			if e.Version > after {
+				visit(e)
+			}
+		}
+	}
+	m.space.Scan(changeKey(nil, after+1), []byte{changePrefix + 1}, false, func(_, value []byte) bool {
+		each(value)
+		return true
+	})
+	if len(m.batch) > 0 {
+		each(m.batch)
+	}
+}
+
 func (m *machine) trim(through api.LSN) {
 	s := m.state
 	if through <= s.Trimmed || through > s.Lsn {

@@ -144,14 +144,14 @@ func (l *leader) feedOf(b *build, to api.ShardID) *feed {
 }
 
 // push sends the change that was just applied to its subscribers.
-func (l *leader) push(mutations []*wire.Mutation) {
+func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 	for _, first := range mutations {
 		f := l.feeds[first.Shard]
 		if f == nil || f.subscriber.Node == 0 || f.sent == l.state.Lsn {
 			continue
 		}
 		to := f.subscriber
-		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations}
+		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, EndsMark: endsMark}
 		if len(mutations) > 1 {
 			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}

@@ -23,6 +23,8 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
+	// The committed changes that nobody may see yet, in order. Each holds its key's latch.
+	hidden []*hidden
 
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
@@ -48,6 +50,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		widths: map[api.BuildID]map[string]uint32{}, scanners: map[api.BuildID]*scanner{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
+	l.hideInherited()
 	l.scheduleTrim()
 	l.followCatalog()
 	return l

@@ -26,6 +26,7 @@
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
+//	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
 //	trim.go      dropping the changes that every index has
@@ -65,6 +66,8 @@ type Options struct {
 	MaxLogBytes int64
 	// ChunkRows is how many records a backfill sends at a time, at most.
 	ChunkRows int
+	// MarkFirst treats every write like one that changes several index shards, so that tests with one index meet those rules.
+	MarkFirst bool
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes cache.Size
 	// Retention is how long a result is kept at least.
@@ -178,6 +181,7 @@ func (m *machine) commit(c *wire.Commit) bool {
 		return false
 	}
 	m.state.Resolved = &wire.Attempt{Term: resolved.Term, Sequence: max(resolved.Sequence, c.Resolved)}
+	m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	if c.TableVersion != m.table.Version {
 		return false
 	}

@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -59,12 +60,13 @@ func (l *leader) get(req *shard.Request, get *api.GetRequest) {
 		req.Fail(err)
 		return
 	}
-	stored := l.read(key)
-	if stored.Version == 0 {
-		req.Fail(l.notFound())
-		return
+	reply := &wire.Reply{}
+	if stored := l.read(key); stored.Version == 0 {
+		reply.Error = l.notFound()
+	} else {
+		reply.Result = &wire.Reply_Get{Get: &api.GetReply{Record: stored.Record, Version: stored.Version}}
 	}
-	req.Reply(&wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: stored.Record, Version: stored.Version}}})
+	l.replyOnceRevealed(req, reply, func(changed []byte) bool { return bytes.Equal(changed, key) })
 }
 
 func (l *leader) notFound() *api.Error {
@@ -85,7 +87,9 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}
-	req.Reply(&wire.Reply{Result: &wire.Reply_Read{Read: l.readKeys(read)}})
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Read{Read: l.readKeys(read)}}, func(changed []byte) bool {
+		return slices.ContainsFunc(read.Keys, func(key []byte) bool { return bytes.Equal(changed, key) })
+	})
 }
 
 // readKeys returns the records, or only how much room each needs if the read has too little.
@@ -130,5 +134,7 @@ func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {
 		size += len(stored.Record)
 		return true
 	})
-	req.Reply(&wire.Reply{Result: &wire.Reply_Scan{Scan: reply}})
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
+		return bytes.Compare(changed, from) >= 0 && (reply.Cursor == nil || bytes.Compare(changed, reply.Cursor) <= 0)
+	})
 }

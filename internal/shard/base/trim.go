@@ -30,7 +30,7 @@ func (l *leader) trimLog(now time.Duration) {
 	if size > limit {
 		through = max(through, l.state.Trimmed+(l.state.Lsn-l.state.Trimmed+7)/8)
 	}
-	if through > l.state.Trimmed {
+	if through = min(through, l.revealed()); through > l.state.Trimmed {
 		l.trimming = true
 		l.propose(&wire.BaseCommand{Trim: through}, func(any) { l.trimming = false })
 	}

@@ -19,7 +19,7 @@ const claimTimeout = 3 * time.Second
 
 // write is one request on its way through the leader:
 //
-//	latch → idempotency record? → read and evaluate → intents → commit or abort → unlatch
+//	latch → idempotency record? → read and evaluate → intents → commit or abort → invalidation → unlatch
 //
 // The latch is held until the attempt is applied, whatever becomes of the caller.
 type write struct {
@@ -45,6 +45,8 @@ type attempt struct {
 	// The mutations that need a leave mark, and how each was announced in the end.
 	leaves   []leaving
 	removals []removal
+	// invalidation, if set, takes the place of the leaves. Its mark follows the commit.
+	invalidation leaving
 }
 
 type leaving struct {
@@ -181,6 +183,9 @@ func (l *leader) evaluate(w *write) *api.Error {
 			return err
 		}
 	}
+	if !l.options.MarkFirst && !marksFirst {
+		w.preferInvalidation()
+	}
 	return nil
 }
 
@@ -271,6 +276,7 @@ func (l *leader) decide(w *write) {
 	invariant.Check(c.Refusal != nil || len(w.claims) == 0 && len(w.removals) == len(w.leaves), "a write commits only after all its intents have been placed")
 	invariant.Check(!c.Attempt.Before(l.state.Resolved), "the resolved watermark never passes an attempt that is under way")
 	l.undecided = slices.DeleteFunc(l.undecided, func(other *write) bool { return other == w })
+	c.Revealed = l.revealed()
 	c.Resolved = l.lastSequence + 1
 	if len(l.undecided) > 0 {
 		c.Resolved = l.undecided[0].commit.Attempt.Sequence
@@ -299,10 +305,16 @@ func (l *leader) decided(w *write, result any) {
 			return
 		}
 	case c.Refusal != nil && len(c.Request) == 0:
-		l.push(c.Mutations)
+		l.push(c.Mutations, len(w.leaves) > 0)
 		w.req.Fail(c.Refusal)
 	default:
-		l.push(c.Mutations)
+		l.push(c.Mutations, len(w.leaves) > 0 && eagerPush)
+		if leave := w.invalidation.mutation; leave != nil && c.Refusal == nil {
+			leave.Version, leave.Attempt = l.state.Lsn, w.commit.Attempt
+			result := l.resultOf(c).CloneVT()
+			l.hide(w, func() { l.answer(w, result) })
+			return
+		}
 		l.answer(w, l.resultOf(c))
 	}
 	l.unlatch(w)

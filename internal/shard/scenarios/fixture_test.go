@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -40,12 +41,26 @@ type scenario struct {
 	indexOptions index.Options
 }
 
+// markFirst says whether a write's mark comes before its commit even if it changes only one index shard.
+var markFirst bool
+
+// TestMain runs every scenario either way.
+func TestMain(m *testing.M) {
+	for _, markFirst = range []bool{true, false} {
+		if code := m.Run(); code != 0 {
+			fmt.Println("that was with markFirst =", markFirst)
+			os.Exit(code)
+		}
+	}
+}
+
 func begin(t *testing.T, options ...func(*scenario)) *scenario {
 	t.Parallel()
 	s := &scenario{t: t, table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}}, lastShard: 10}
 	for _, option := range options {
 		option(s)
 	}
+	s.baseOptions.MarkFirst = markFirst
 	s.Stage = shardtest.New(t, func(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
 		if kind == api.Shard_BASE {
 			return base.Open(id, space, state, s.baseOptions)

@@ -35,7 +35,11 @@ func TestUnderALeaseOnlyMarkedRowsAreChecked(t *testing.T) {
 	undecided, late := s.Hold(commits(s.home("ann"))), s.Hold(changes)
 	closing := s.closeOrder("ann")
 	undecided.Await()
-	s.expect(orders.checks("ann", "bob") == 1, "a marked row that still matches must be checked, and kept")
+	if markFirst {
+		s.expect(orders.checks("ann", "bob") == 1, "a marked row that still matches must be checked, and kept")
+	} else {
+		s.expect(orders.checks("ann", "bob") == 0, "a row was marked before its commit")
+	}
 	undecided.Release()
 	closing.succeeds()
 	s.expect(orders.checks("bob") == 1, "a marked row that has left must be checked")

@@ -19,11 +19,14 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 	if req.Answered() {
 		return
 	}
-	if in.marks.Count() >= state.MaxIntents {
+	switch {
+	case mark.Committed != 0 && mark.Committed <= in.sources[source].visible: // Its change has done the job.
+	case in.marks.Count() >= state.MaxIntents:
 		req.Fail(in.state.TooManyIntents(in.term.Rand()))
 		return
+	default:
+		in.marks.Place(source, mark)
 	}
-	in.marks.Place(source, mark)
 	in.term.Barrier(req, func() {
 		failpoint.Hit("intent-placed")
 		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedInTerm{MarkedInTerm: in.term.Number()}})

@@ -1,0 +1,127 @@
+package base
+
+import (
+	"os"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A mark that comes before its commit sends every page that meets it to this shard, until the change has arrived.
+// So a write that changes only one index shard commits first, and sends its mark right behind its change: an
+// invalidation. The change has then nearly always removed the entry already, and no page sees a mark.
+//
+// Until that is acknowledged, or the lease has run out, the index shard may still trust the old entry. So the change is
+// hidden: it keeps its key's latch, and no answer that shows it is sent. It takes effect, for all who can tell, when that
+// index shard first has it. A write that changes two cannot do this, for one might show it while the other did not.
+//
+// model/invalidate.pml checks this, and journal/invalidation.md compares it with marking first.
+
+var marksFirst, eagerPush = os.Getenv("TRIAL_MARK_FIRST") != "", os.Getenv("TRIAL_LAZY_REMOVALS") == ""
+
+// hidden is a committed change whose invalidation is under way.
+type hidden struct {
+	*write
+	// waiting sends the answers that show the change. Open requests bound it.
+	waiting []func()
+}
+
+// preferInvalidation puts an attempt's mark after its commit, if it may be.
+func (w *write) preferInvalidation() {
+	if len(w.leaves) != 1 {
+		return
+	}
+	leave := w.leaves[0].mutation
+	if !slices.ContainsFunc(w.commit.Mutations, func(m *wire.Mutation) bool { return m.Shard != leave.Shard }) {
+		leave.Invalidates = true
+		w.invalidation, w.leaves = w.leaves[0], nil
+	}
+}
+
+// hide takes over a write that holds its latch, and whose change has been applied. It calls answer once that may be seen.
+func (l *leader) hide(w *write, answer func()) {
+	h := &hidden{write: w, waiting: []func(){answer}}
+	l.hidden = append(l.hidden, h)
+	l.invalidate(h)
+}
+
+// invalidate needs to know nothing of the index shard's terms. The acknowledgement follows a barrier,
+// so any later leader there was elected after the commit, and its first lease comes with the change.
+func (l *leader) invalidate(h *hidden) {
+	e, f := h.invalidation.mutation, h.invalidation.feed
+	if l.term.Now() >= f.markUntil {
+		l.reveal(h)
+		return
+	}
+	mark := &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt, Mark: true, Committed: e.Version}
+	l.term.Call(e.Shard, &wire.Request{Op: &wire.Request_Intent{Intent: mark}}, markTimeout, func(reply *wire.Reply) {
+		if reply.Error != nil {
+			f.noGrantUntil = l.term.Now() + noGrantTime
+			l.term.After(markRetry, func() { l.invalidate(h) })
+			return
+		}
+		failpoint.Hit("mark-placed")
+		f.noGrantUntil = 0
+		l.reveal(h)
+	})
+}
+
+func (l *leader) reveal(h *hidden) {
+	l.hidden = slices.DeleteFunc(l.hidden, func(other *hidden) bool { return other == h })
+	for _, send := range h.waiting {
+		send()
+	}
+	l.unlatch(h.write)
+}
+
+// revealed returns the LSN up to which no change is hidden.
+func (l *leader) revealed() api.LSN {
+	if len(l.hidden) > 0 {
+		return l.hidden[0].invalidation.mutation.Version - 1
+	}
+	return l.state.Lsn
+}
+
+// replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
+func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows func(key []byte) bool) {
+	left := 1
+	send := func() {
+		if left--; left == 0 {
+			req.Reply(reply)
+		}
+	}
+	for _, h := range l.hidden {
+		if shows(h.key) {
+			left++
+			h.waiting = append(h.waiting, send)
+		}
+	}
+	if left == 1 || req.Reserve(l.term.Rand(), reply.SizeVT()) {
+		send()
+	}
+}
+
+// hideInherited hides again the changes that an earlier leader may not have got round to revealing.
+// They are all in the change log, which is never trimmed beyond a hidden one.
+func (l *leader) hideInherited() {
+	var inherited []*wire.Mutation
+	latest := map[string]api.LSN{} // by record. An earlier change has passed its latch on, and so was revealed.
+	l.scanChanges(max(l.state.Revealed, l.state.Trimmed), func(e *wire.Mutation) {
+		if e.Invalidates {
+			inherited, latest[string(e.Key[e.RecordAt:])] = append(inherited, e.CloneVT()), e.Version
+		}
+	})
+	for _, e := range inherited {
+		key := e.Key[e.RecordAt:]
+		for _, b := range l.builds { // The leases of a build that is gone were waited out.
+			if latest[string(key)] == e.Version && slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
+				w := &write{key: key, attempt: attempt{invalidation: leaving{e, l.feedOf(b, e.Shard)}}}
+				l.latches[string(w.key)] = []*write{w}
+				l.hide(w, func() {})
+			}
+		}
+	}
+}

@@ -210,7 +210,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 	if t := w.process.truths[to]; t != nil {
 		reached, term = t.reached, t.term
 	}
-	sent := w.process.now
+	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
 	return func(reply *wire.Reply) {
 		if read := reply.GetRead(); read != nil {
 			w.process.stats.ReadsChecked++
@@ -229,6 +229,9 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 				wire.MustDecode(fetch, all.Fetches[i])
 				wire.MustDecode(feed, encoded)
 				w.noteGrant(all.Shards[i], fetch, feed, sent)
+				if feed.Current && feed.Through < spanReached[i] {
+					w.process.fail("shard %d took a stale proof from shard %d: at LSN %d, after %d was committed", w.id, all.Shards[i], feed.Through, spanReached[i])
+				}
 			}
 		}
 		done(reply)
@@ -244,6 +247,16 @@ func (e watchedEnv) late(done func(*wire.Reply)) func(*wire.Reply) {
 		}
 		done(reply)
 	}
+}
+
+func (w *world) reachedBy(shards []api.ShardID) []api.LSN {
+	reached := make([]api.LSN, len(shards))
+	for i, id := range shards {
+		if t := w.truths[id]; t != nil {
+			reached[i] = t.reached
+		}
+	}
+	return reached
 }
 
 type watchedTerm struct {

@@ -1,0 +1,79 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// hiddenClose begins a scenario in which the close of Ann's order has committed, and nothing of it reaches the index.
+func hiddenClose(t *testing.T) (s *scenario, orders build, closing *call, cut *shardtest.Hold) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	s, orders = twoOrders(t, openOrders())
+	cut = s.Hold(of(s.home("ann"), func(step *shardtest.Step) bool {
+		return (changes(step) || sent(intent)(step)) && of(orders.shard(), func(*shardtest.Step) bool { return true })(step)
+	}))
+	closing = s.closeOrder("ann").waits(moment)
+	orders.list().shows("ann", "bob")
+	return s, orders, closing, cut
+}
+
+// readsOfAnn are the calls that would show her close.
+func (s *scenario) readsOfAnn() []*call {
+	scan := &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{}}}
+	return []*call{s.get("ann"), s.submit(s.home("ann"), scan), s.write("ann", &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: keyOf("ann")})}
+}
+
+func TestNobodySeesACloseWhileAPageMayStillListItsOrder(t *testing.T) {
+	for name, meanwhile := range map[string]func(*scenario){
+		"at its own leader": func(*scenario) {},
+		"at the next":       func(s *scenario) { s.home("ann").FailOver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, orders, _, cut := hiddenClose(t)
+			other := s.neighbours("ann", 1)[0]
+			s.put(other, `"open":false`).succeedsAtOnce()
+			meanwhile(s)
+			s.get(other).succeedsAtOnce()
+			reads := s.readsOfAnn()
+			for _, read := range reads {
+				read.waits(tick)
+			}
+			cut.Release()
+			for _, read := range reads {
+				read.succeedsAtOnce()
+			}
+			s.expect(orders.checks("bob") == 0, "a page met a mark")
+		})
+	}
+}
+
+func TestAHiddenCloseIsRevealedOnceTheLeaseHasRunOut(t *testing.T) {
+	s, orders, closing, _ := hiddenClose(t)
+	get := s.get("ann").waits(wire.SourceLeaseTime)
+	get.succeeds()
+	closing.succeeds()
+	orders.list().shows("bob")
+}
+
+func TestANewIndexDoesNotShowAHiddenClose(t *testing.T) {
+	s, _, _, cut := hiddenClose(t)
+	all := s.startBuild(&api.IndexDefinition{Partition: []string{"open"}})
+	s.Run(time.Second)
+	s.expect(!all.covered(), "the scan has read the hidden change")
+	cut.Release()
+	all.finish()
+}
+
+func TestAWriteThatChangesTwoIndexShardsMarksFirst(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	byState := s.ready(&api.IndexDefinition{Partition: []string{"open"}})
+	s.Hold(of(orders.shard(), sent(intent)))
+	s.closeOrder("ann").waits(tick)
+	byState.query(&api.QueryRequest{Match: doc(`"open":false`)}).shows()
+}

@@ -85,7 +85,9 @@ active proctype query() {
 end:
   do
   :: d_step { t = latest; seenBefore = seen; confirmed = false };
+#ifdef NO_BARRIER_AFTER_READ
      if :: confirm() :: skip fi;
+#endif
      d_step {
        omitted = x[t].shown;
        trusted = !omitted && !x[t].marked && x[t].leased && !x[t].needsClose && x[t].age < T

@@ -125,6 +125,9 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 				p.host.Submit(k.Shard, t.request.CloneVT(), nil, func(reply *wire.Reply) {
 					reply = reply.CloneVT()
 					p.noteShown(k.Shard, reply)
+					if reply.GetQuery() != nil && t.Via == 0 {
+						p.checkPage(k.Shard, t.request.GetQuery())
+					}
 					c.after(latency(), func() { k.answer(t, reply) })
 				})
 			})

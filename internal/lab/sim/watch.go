@@ -57,6 +57,8 @@ type watched struct {
 	space kv.Space
 	// stray has the next save alter the state.
 	stray bool
+	// barrierAt is when a barrier last passed.
+	barrierAt time.Duration
 }
 
 func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {

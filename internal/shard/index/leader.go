@@ -66,7 +66,7 @@ func (l *leader) start() {
 	l.claims = unique.NewClaims(l.state, l.term, l.log, l.ingest)
 	l.witness = unique.NewWitness(l.state, l.term, l.log, l.ingest)
 	l.hotspots = hotspot.New(l.state, l.term, l.log, l.ingest, hotspot.Options{HotRate: o.HotRate, HotReads: o.HotReads})
-	entries := &leaderEntries{ingest: l.ingest, term: l.term, holdUntil: l.term.Now() + firstAnswersWait}
+	entries := &leaderEntries{ingest: l.ingest, term: l.term, checkOnRead: l.state.Index.Definition.CheckOnRead, holdUntil: l.term.Now() + firstAnswersWait}
 	l.queries = query.NewLeader(l.state, l.term, entries, l.hotspots, o.forQueries())
 	for _, req := range l.early {
 		l.Serve(req)
@@ -236,23 +236,38 @@ func (l *leader) retireIfLeaving() {
 
 // leaderEntries is a leader's query.Entries. It has the changes that are not yet logged, and trusts rows under its leases.
 type leaderEntries struct {
-	ingest    *ingest.Ingester
-	term      shard.Term
-	holdUntil time.Duration // see firstAnswersWait
-	atBarrier int           // pages whose barrier has not yet passed
+	ingest      *ingest.Ingester
+	term        shard.Term
+	checkOnRead bool
+	holdUntil   time.Duration // see firstAnswersWait
+	atBarrier   int           // pages whose barrier has not yet passed
 }
 
-// Await lets the page be read, and its rows be checked, while its barrier is under way. The reply waits for the barrier.
-// A page could be wrong only by missing a mark or a spread that a writer relies on. This leader has all of its own.
-// And if the barrier passes, no later leader had been elected when the query came, so none had acknowledged any.
+// Await also begins the barrier of an index that checks every row, so that the checks need not wait for it.
 func (v *leaderEntries) Await(req *shard.Request, positions []token.Position, read func()) {
 	if v.term.Now() < v.holdUntil && v.Lag() == freshness.Unknown {
 		v.term.After(time.Millisecond, func() { v.Await(req, positions, read) })
 		return
 	}
-	v.atBarrier++
-	req.Overlap(v.term, func() { v.atBarrier-- })
+	if v.checkOnRead {
+		v.atBarrier++
+		req.Overlap(v.term, func() { v.atBarrier-- })
+	}
 	v.ingest.Await(req, positions, read)
+}
+
+// Confirm puts the barrier after the reading. If it passes, no later leader had been elected by then. So none had acknowledged
+// a mark or a spread that the page missed, and none has a lease that lacks a hidden change which the page shows.
+func (v *leaderEntries) Confirm(req *shard.Request, reply func()) {
+	if v.checkOnRead {
+		reply()
+		return
+	}
+	v.atBarrier++
+	v.term.Barrier(req, func() {
+		v.atBarrier--
+		reply()
+	})
 }
 
 func (v *leaderEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {

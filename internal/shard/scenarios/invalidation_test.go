@@ -77,3 +77,24 @@ func TestAWriteThatChangesTwoIndexShardsMarksFirst(t *testing.T) {
 	s.closeOrder("ann").waits(tick)
 	byState.query(&api.QueryRequest{Match: doc(`"open":false`)}).shows()
 }
+
+// The model found this.
+func TestADeposedLeaderDoesNotShowAHiddenCloseThatItsSuccessorLacks(t *testing.T) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	s, orders := twoOrders(t, openOrders())
+	late := s.Hold(changes)
+	written := s.open(s.neighbours("ann", 1)[0], 0).token()
+	page := orders.list(written).waits(moment)
+	delayed := late.Steal()[1:] // Its fetch for the token.
+	orders.shard().Elect()
+	s.Run(2 * tick)
+
+	s.Hold(changes)
+	s.Hold(sent(intent))
+	s.closeOrder("ann").waits(moment)
+	takeAll(delayed)
+	page.waits(tick)
+	s.expect(len(orders.list().ids()) == 3, "the scenario needs a successor that still lists the order")
+}

@@ -33,9 +33,10 @@ const catalogPause = 20 * time.Millisecond
 // Entries is an index shard's content, as its leader can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
 type Entries interface {
-	// Await calls read once Scan reflects some positions of the sources' logs. It also sees to it
-	// that the request is answered only after a barrier. If it cannot, it lets the request fail.
+	// Await calls read once Scan reflects some positions of the sources' logs, and Confirm calls reply once what was read
+	// may be sent. Between them they see to a barrier. If they cannot, they let the request fail.
 	Await(req *shard.Request, positions []token.Position, read func())
+	Confirm(req *shard.Request, reply func())
 	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
 	// Trusts reports whether an entry that was just read is known to match its record now.
@@ -172,8 +173,8 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 		s.scatterGather(req, q, p, func(whole page) {
 			answer := whole.asAnswer(p.Plan)
 			answer.Relays = s.hotspots.Relays(p.Value)
-			s.reply(req, answer)
 			s.recycle(whole)
+			s.entries.Confirm(req, func() { s.reply(req, answer) })
 		})
 	})
 }
@@ -182,8 +183,9 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 func (s *Server) serveBucket(req *shard.Request, p plan) {
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
-			req.Reply(&wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}})
+			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}
 			s.recycle(part)
+			s.entries.Confirm(req, func() { req.Reply(reply) })
 		})
 	})
 }

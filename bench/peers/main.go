@@ -106,6 +106,9 @@ func sweep(ctx context.Context, options bench.Options, practice time.Duration, s
 		return err
 	}
 	defer group.Stop()
+	if group.CPUs, err = runner.DivideCPUs(); err != nil {
+		return err
+	}
 	store, err := start(ctx, group, options)
 	if err != nil {
 		return err

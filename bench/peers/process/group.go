@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 const startTimeout = 3 * time.Minute
@@ -18,8 +20,11 @@ const startTimeout = 3 * time.Minute
 type Group struct {
 	Dir string
 	// User, unless nil, runs the commands. Signal ends the servers.
-	User    *syscall.Credential
-	Signal  syscall.Signal
+	User   *syscall.Credential
+	Signal syscall.Signal
+	// CPUs, unless empty, are the only ones that the servers run on.
+	CPUs []int
+
 	servers []*exec.Cmd
 }
 
@@ -61,6 +66,9 @@ func (g *Group) Start(name string, argv ...string) error {
 		return err
 	}
 	defer log.Close()
+	if len(g.CPUs) > 0 {
+		argv = append([]string{"taskset", "--cpu-list", affinity.List(g.CPUs)}, argv...)
+	}
 	cmd := g.command(context.Background(), argv)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {

@@ -61,7 +61,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this directory (default: a temporary one)")
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
 	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
-	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them run on any CPU (default: each has its own, if that makes two or more)")
+	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them share their CPUs (default: each has its own, if that makes two or more)")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
 	f.Uint32Var(&l.OrderShards, "order-shards", l.OrderShards, "shards of the table orders")
@@ -103,6 +103,8 @@ func Run(ctx context.Context, options Options, where ClusterOptions, out, log io
 		}
 		defer stop()
 		echo = []string{c.Binary, "bench", "echo"}
+	} else {
+		c.GeneratorCPUs = 0 // so that the result does not claim any
 	}
 	stopFloor, err := c.DialFloor(echo...)
 	if err != nil {
@@ -145,6 +147,10 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 			return nil, err
 		}
 	}
+	cpus, err := c.DivideCPUs()
+	if err != nil {
+		return nil, err
+	}
 	dir, remove := c.Dir, func() {}
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "ledgerline-bench-"); err != nil {
@@ -156,7 +162,7 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 		c.NodeFlags = append([]string{fmt.Sprintf("--memory=%d", c.nodeMemory())}, c.NodeFlags...)
 	}
 	c.local, err = local.Start(ctx, local.Config{
-		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, OwnCPUs: !c.ShareCPUs,
+		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, CPUs: cpus, OwnCPUs: !c.ShareCPUs,
 		Cap:         local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
 		Args:        func(int) []string { return c.NodeFlags },
 		BeforeStart: c.beforeStart,

@@ -4,10 +4,12 @@ import (
 	"context"
 	"io"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/floor"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 // EchoCommand is the far end of the floor's round trips, for every program that has a Runner.
@@ -19,7 +21,14 @@ func EchoCommand() *cobra.Command {
 	}
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the address to listen on; whoever reaches it gets their own bytes back")
 	attached := cmd.Flags().Bool("attached", false, "end when standard input does")
+	cpus := cmd.Flags().IntSlice("cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if len(*cpus) > 0 {
+			runtime.GOMAXPROCS(len(*cpus))
+			if err := affinity.Keep(*cpus); err != nil {
+				return err
+			}
+		}
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
 		if *attached {
@@ -41,6 +50,9 @@ func (r *Runner) DialFloor(echo ...string) (stop func(), err error) {
 		return end, nil
 	}
 	if len(addresses) == 0 {
+		if len(r.ownCPUs) > 0 {
+			echo = append(echo, "--cpus", affinity.List(r.ownCPUs))
+		}
 		addresses = make([]string, 1)
 		addresses[0], end, err = floor.Spawn(append(echo, "--attached")...)
 		if err != nil {

@@ -34,6 +34,8 @@ type Options struct {
 	Seconds     bool           `json:"-"`
 	JSON        string         `json:"-"`
 	Profiles    string         `json:"-"`
+
+	GeneratorCPUs int `json:"generator_cpus,omitempty"`
 }
 
 // Defaults returns the settings of docs/workloads.md.
@@ -41,6 +43,7 @@ func Defaults() Options {
 	return Options{
 		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole, Clients: 64,
 		Duration: 30 * time.Second, Warmup: 3 * time.Second, Timeout: 5 * time.Second, MaxInFlight: 30_000, Audit: true,
+		GeneratorCPUs: defaultGeneratorCPUs(),
 	}
 }
 
@@ -54,6 +57,7 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&o.Hold, "hold", o.Hold, "for capacity: the rate must also hold this long")
 	f.Var(&o.Mix, "mix", "the weight of each operation; status_list needs the index by_status")
 	f.IntVar(&o.Clients, "clients", o.Clients, "this generator's clients, each with its own connections and caches")
+	f.IntVar(&o.GeneratorCPUs, "generator-cpus", o.GeneratorCPUs, "if the servers are started here: so many CPUs are for the generator and the floor's echo alone; with 0 they use any")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "the seed of the data and the traffic (default: a new one)")
 
 	f.Int64Var(&o.Size.Accounts, "accounts", o.Size.Accounts, "accounts to load")

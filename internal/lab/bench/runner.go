@@ -48,6 +48,8 @@ type Runner struct {
 
 	// roundTrip is nil if the floor is not timed.
 	roundTrip func() error
+	// ownCPUs is empty if the generator may use any.
+	ownCPUs []int
 
 	generator *traffic.Generator
 	ballast   []byte
@@ -76,6 +78,13 @@ func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...tr
 	if r.byStatus {
 		r.generator.Oracle.WatchAll()
 	}
+	if err := r.load(ctx); err != nil {
+		return err
+	}
+	return r.keepToOwnCPUs()
+}
+
+func (r *Runner) load(ctx context.Context) error {
 	began := time.Now()
 	if r.Loaded {
 		defer func() { r.logf("seed %d: read the open orders in %.1f s", r.Seed, time.Since(began).Seconds()) }()

@@ -44,6 +44,8 @@ type Config struct {
 	// TLS makes certificates in DIR/certs, and has the nodes require credentials.
 	TLS bool
 	Cap Cap
+	// CPUs, unless empty, are the only ones that the nodes run on.
+	CPUs []int
 	// OwnCPUs gives each node CPUs that no other node uses, if this is Linux and there are enough.
 	OwnCPUs bool
 	// Args and Env, unless nil, add to node i's flags and environment at each start.

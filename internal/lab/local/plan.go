@@ -19,14 +19,17 @@ const (
 	minOwnCPUs = 2
 )
 
-// cpus returns node i's own CPUs, or nil if it may run on any. One share is left over for the clients.
-func (c *Cluster) cpus(i int) []int {
-	all := affinity.Usable()
-	share := len(all) / (c.cfg.Nodes + 1)
-	if !c.cfg.OwnCPUs || share < minOwnCPUs || i >= c.cfg.Nodes {
-		return nil
+// cpus returns node i's CPUs, or nil if it may run on any, and how many cores it can count on.
+func (c *Cluster) cpus(i int) (cpus []int, cores int) {
+	all, shares := c.cfg.CPUs, c.cfg.Nodes
+	if len(all) == 0 {
+		all, shares = affinity.Usable(), shares+1 // One is left over for the clients.
 	}
-	return all[i*share:][:share]
+	share := len(all) / shares
+	if !c.cfg.OwnCPUs || share < minOwnCPUs || i >= c.cfg.Nodes {
+		return c.cfg.CPUs, (cmp.Or(len(c.cfg.CPUs), runtime.GOMAXPROCS(0)) + c.cfg.Nodes - 1) / c.cfg.Nodes
+	}
+	return all[i*share:][:share], share
 }
 
 // plan says where node i lives and how it is started.
@@ -43,8 +46,7 @@ func (c *Cluster) plan(i int) Node {
 	for _, port := range c.ports.first[:min(len(c.ports.first), cmp.Or(c.cfg.Founders, maxFounders))] {
 		founders = append(founders, loopback(port))
 	}
-	cpus := c.cpus(i)
-	cores := cmp.Or(len(cpus), (runtime.GOMAXPROCS(0)+c.cfg.Nodes-1)/c.cfg.Nodes)
+	cpus, cores := c.cpus(i)
 	n.Argv = []string{
 		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir,
 		"--listen", n.GRPC, "--http", n.HTTP, "--peers", strings.Join(founders, ","),
@@ -52,7 +54,7 @@ func (c *Cluster) plan(i int) Node {
 		"--memory", fmt.Sprintf("%dMiB", max(memory.DefaultMemory()/int64(c.cfg.Nodes), memory.MinMemory)>>20),
 	}
 	if len(cpus) > 0 {
-		n.Argv = append(n.Argv, "--cpus", strings.ReplaceAll(strings.Trim(fmt.Sprint(cpus), "[]"), " ", ","))
+		n.Argv = append(n.Argv, "--cpus", affinity.List(cpus))
 	}
 	if c.cfg.Zones > 0 {
 		n.Argv = append(n.Argv, "--zone", fmt.Sprintf("z%d", i%c.cfg.Zones+1))

@@ -1,0 +1,43 @@
+package bench
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
+)
+
+// A thread that wakes on a server's CPU waits there for the server's turn. That wait would be part of
+// every figure, and no application has it. So beside its servers, the generator has CPUs of its own.
+
+// defaultGeneratorCPUs is five of 32, which leaves nine nodes three each. One would be too few, so a small machine is not divided.
+func defaultGeneratorCPUs() int {
+	if n := len(affinity.Usable()) * 5 / 32; n > 1 {
+		return n
+	}
+	return 0
+}
+
+// DivideCPUs sets the generator's CPUs aside, and returns the rest, to which servers that are
+// started on this machine must be kept. It returns none if they may use any. It precedes DialFloor and Prepare.
+func (r *Runner) DivideCPUs() (servers []int, err error) {
+	if r.GeneratorCPUs == 0 {
+		return nil, nil
+	}
+	all := affinity.Usable()
+	left := len(all) - r.GeneratorCPUs
+	if r.GeneratorCPUs < 0 || left < 1 {
+		return nil, fmt.Errorf("--generator-cpus must leave the servers some of the %d CPUs that can be told apart here", len(all))
+	}
+	r.ownCPUs = all[left:]
+	return all[:left], nil
+}
+
+// keepToOwnCPUs follows the load, which may use the whole machine.
+func (r *Runner) keepToOwnCPUs() error {
+	if len(r.ownCPUs) == 0 {
+		return nil
+	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(r.ownCPUs)))
+	return affinity.Keep(r.ownCPUs)
+}

@@ -174,9 +174,9 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 	}
 	expired := ctx.Err() != nil
 	now := k.stripe.lock(k)
-	defer k.stripe.unlock(now)
+	defer k.stripe.unlock()
 	if !expired && !k.stripe.closed {
-		k.routed.Timeout = k.deadline.Sub(k.owner.epoch) - now
+		k.routed.Timeout = k.deadline.Sub(k.owner.timer.epoch) - now
 	}
 	// Without any time, the router sends nothing, and words the error as a retry's must be.
 	k.stripe.router.Start(&k.routed, now)
@@ -189,7 +189,7 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 // take gives the router the end of a try, unless that has been withdrawn.
 func (k *call) take(e event) (done bool) {
 	now := k.stripe.lock(k)
-	defer k.stripe.unlock(now)
+	defer k.stripe.unlock()
 	tries := k.routed.Tries()
 	at := slices.IndexFunc(tries, func(t router.Try) bool { return t.Hop() == e.node && t.ID == e.id })
 	switch {
@@ -207,7 +207,8 @@ func (k *call) take(e event) (done bool) {
 // giveUp ends the call when its context has. Tries that merely ran out of time end soon enough by themselves, and are not cancelled.
 func (k *call) giveUp(ctx context.Context) (done bool) {
 	cancelled := errors.Is(ctx.Err(), context.Canceled)
-	defer k.stripe.unlock(k.stripe.lock(k))
+	k.stripe.lock(k)
+	defer k.stripe.unlock()
 	k.cancelled.Store(cancelled)
 	k.stripe.router.Abort(&k.routed, k.routed.TimedOut())
 	return true
@@ -216,7 +217,7 @@ func (k *call) giveUp(ctx context.Context) (done bool) {
 // relocate follows a change in the copy of the catalog. A table or an index that was made again has other shards.
 func (k *call) relocate(ctx context.Context, locate locator) (done bool) {
 	found, refusal := k.locate(ctx, locate)
-	now := k.stripe.lock(k)
+	k.stripe.lock(k)
 	k.request.CatalogVersion = k.view.Version
 	moved := refusal == nil && found != k.target && !k.done
 	again := moved && !k.routed.InDoubt()
@@ -227,7 +228,7 @@ func (k *call) relocate(ctx context.Context, locate locator) (done bool) {
 		k.stripe.router.Abort(&k.routed, refusal)
 	}
 	done = k.done
-	k.stripe.unlock(now)
+	k.stripe.unlock()
 	if again {
 		return k.start(ctx, found, false)
 	}

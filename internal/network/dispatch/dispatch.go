@@ -8,7 +8,8 @@
 //	catalog.go           the copy of the catalog
 //	unfinished.go        queries to an index that is being built
 //	call.go              one call, on its caller's goroutine
-//	stripe.go            a router, with its lock and its timer
+//	stripe.go            a router, with its lock
+//	timer.go             the one timer, for the routers and the links
 //	link.go              the connection to a node, and whether that is alive
 //	local.go             the way to the process's own node
 //	relays.go            which shard to ask for a value that is much read
@@ -57,7 +58,7 @@ type Config struct {
 type Dispatcher struct {
 	config  Config
 	crew    *stopper.Crew
-	epoch   time.Time
+	timer   timer
 	catalog catalog
 	stripes [stripes]stripe
 
@@ -72,7 +73,8 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
-	d := &Dispatcher{config: config, crew: stopper.New(), epoch: time.Now()}
+	d := &Dispatcher{config: config, crew: stopper.New()}
+	d.timer.init(d.tick)
 	d.catalog.view.Store(&topology.View{})
 	for i := range d.stripes {
 		d.stripes[i].init(d)
@@ -86,6 +88,7 @@ func (d *Dispatcher) Close() {
 		d.stripes[i].close()
 	}
 	d.crew.Stop()
+	d.timer.timer.Stop()
 }
 
 // Deadline returns when a call that begins now must end.

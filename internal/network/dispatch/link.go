@@ -51,10 +51,10 @@ type link struct {
 	queue   *outbox.Queue
 	lastID  uint64
 
-	watchdog *time.Timer
+	// watching says that the timer will check the link.
 	watching bool
 	// quietSince is when the node last spoke, or began to owe an answer.
-	quietSince time.Time
+	quietSince time.Duration
 	pinged     bool
 }
 
@@ -68,8 +68,6 @@ func (d *Dispatcher) link(node api.NodeID) *link {
 	return d.links.get(node, func() *link {
 		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
 		l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
-		l.watchdog = time.AfterFunc(hangUpAfter, l.watch)
-		l.watchdog.Stop()
 		return l
 	})
 }
@@ -94,11 +92,11 @@ func (l *link) send(req *api.NativeRequest, events inbox) (uint64, *api.Error) {
 // expect precedes whatever the node will owe an answer to.
 func (l *link) expect() {
 	if !l.owes() {
-		l.quietSince = time.Now()
+		l.quietSince = l.owner.timer.now()
 	}
 	if !l.watching {
 		l.watching = true
-		l.watchdog.Reset(l.owner.config.Silence / 2)
+		l.owner.timer.watch(l, l.quietSince+l.owner.config.Silence/2)
 	}
 }
 
@@ -133,7 +131,7 @@ func (l *link) flush() {
 	}
 }
 
-// watch runs on the watchdog, for as long as the node owes an answer.
+// watch runs on the timer, for as long as the node owes an answer.
 func (l *link) watch() {
 	suspected := l.check()
 	l.flush()
@@ -151,20 +149,23 @@ func (l *link) check() (suspected bool) {
 		return false
 	}
 	half := l.owner.config.Silence / 2
-	next := half
-	switch quiet := time.Since(l.quietSince); {
+	now := l.owner.timer.now()
+	next := now + half
+	switch quiet := now - l.quietSince; {
 	case quiet < half:
-		next -= quiet
+		next = l.quietSince + half
 	case !l.pinged:
 		// The ping gets its half even if it was this process that stood still.
-		l.pinged, l.quietSince = true, time.Now().Add(-half)
+		l.pinged, l.quietSince = true, now-half
 		l.enqueue(&api.NativeRequest{})
+	case quiet < 2*half:
+		next = l.quietSince + 2*half
 	case quiet > hangUpAfter+l.owner.config.Silence:
 		l.hangUp(errSilent)
 	default:
 		suspected = !l.suspect.Swap(true)
 	}
-	l.watchdog.Reset(next)
+	l.owner.timer.watch(l, next)
 	return suspected
 }
 
@@ -220,7 +221,7 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uin
 }
 
 func (l *link) receive(conn *framed.Conn) error {
-	var avoidedAt time.Time
+	avoidedAt := -avoidGap
 	for {
 		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
 		message, err := conn.Receive(MaxReplyBytes)
@@ -232,7 +233,7 @@ func (l *link) receive(conn *framed.Conn) error {
 			return err
 		}
 		clipRecords(reply)
-		now := time.Now()
+		now := l.owner.timer.now()
 		l.mu.Lock()
 		l.quietSince, l.pinged = now, false
 		if l.suspect.Load() {
@@ -241,7 +242,7 @@ func (l *link) receive(conn *framed.Conn) error {
 		events := l.waiting[reply.Id]
 		delete(l.waiting, reply.Id)
 		l.mu.Unlock()
-		if reply.Error.GetAvoid() && now.Sub(avoidedAt) >= avoidGap {
+		if reply.Error.GetAvoid() && now-avoidedAt >= avoidGap {
 			avoidedAt = now
 			l.owner.avoid(l.node)
 		}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -18,16 +19,15 @@ const (
 )
 
 // stripe runs one router. Whoever has an event for it takes its lock: a call's own goroutine as a rule,
-// and otherwise its timer or a link. A link's lock may be taken under a stripe's, and never the other way round.
+// and otherwise the timer or a link. A link's lock may be taken under a stripe's, and never the other way round.
 type stripe struct {
 	owner *Dispatcher
 
 	mu     sync.Mutex
 	router *router.Router
 	closed bool
-	timer  *time.Timer
-	// timerAt is when the timer fires, or router.Never.
-	timerAt time.Duration
+	// dueAt is when the router next needs a tick, or router.Never. The timer reads it without the lock.
+	dueAt atomic.Int64
 	// unflushed holds the links that have been given requests under the lock.
 	unflushed []*link
 	// active is the call whose own goroutine holds the lock, and so need not be woken.
@@ -37,9 +37,9 @@ type stripe struct {
 }
 
 func (s *stripe) init(d *Dispatcher) {
-	s.owner, s.timerAt = d, router.Never
+	s.owner = d
+	s.dueAt.Store(int64(router.Never))
 	s.router = router.New(router.ClientPolicy, cluster{d}, rand.New(rand.NewPCG(rand.Uint64(), 0)))
-	s.timer = time.AfterFunc(router.Never, s.tick)
 }
 
 // stripeOf hashes the id, since placement deals out consecutive ids in rounds.
@@ -51,19 +51,17 @@ func (d *Dispatcher) stripeOf(shard api.ShardID) *stripe {
 func (s *stripe) lock(active *call) (now time.Duration) {
 	s.mu.Lock()
 	s.active = active
-	return time.Since(s.owner.epoch)
+	return s.owner.timer.now()
 }
 
-// unlock ends an event. The timer is only ever moved forward here, so calls that go well set it a few times a
-// second between them. The sockets are written after the lock is released.
-func (s *stripe) unlock(now time.Duration) {
-	if next := s.router.Next(); next < s.timerAt {
-		s.timerAt = next
-		s.timer.Reset(next - now)
-	}
+// unlock ends an event. The sockets are written after the lock is released.
+func (s *stripe) unlock() {
+	next := s.router.Next()
+	s.dueAt.Store(int64(next))
 	links := append(make([]*link, 0, router.MaxTries), s.unflushed...)
 	s.unflushed, s.active = s.unflushed[:0], nil
 	s.mu.Unlock()
+	s.owner.timer.fireBy(next)
 	for _, l := range links {
 		l.flush()
 	}
@@ -77,18 +75,17 @@ func (s *stripe) flushLater(l *link) {
 
 func (s *stripe) tick() {
 	now := s.lock(nil)
-	defer s.unlock(now)
-	s.timerAt = router.Never
+	defer s.unlock()
 	s.router.Tick(now)
 }
 
 func (s *stripe) close() {
-	defer s.unlock(s.lock(nil))
+	s.lock(nil)
+	defer s.unlock()
 	s.closed = true
 	for _, c := range s.router.Calls() {
 		s.router.Abort(c, Closed())
 	}
-	s.timer.Stop()
 }
 
 // suspected tells every router that a node has fallen silent.
@@ -97,7 +94,7 @@ func (d *Dispatcher) suspected(node api.NodeID) {
 		s := &d.stripes[i]
 		now := s.lock(nil)
 		s.router.HealthChanged(node, now)
-		s.unlock(now)
+		s.unlock()
 	}
 }
 
@@ -105,9 +102,9 @@ func (d *Dispatcher) suspected(node api.NodeID) {
 func (d *Dispatcher) avoid(node api.NodeID) {
 	for i := range d.stripes {
 		s := &d.stripes[i]
-		now := s.lock(nil)
+		s.lock(nil)
 		s.router.Avoid(node, func(shard api.ShardID) bool { return d.stripeOf(shard) == s })
-		s.unlock(now)
+		s.unlock()
 	}
 }
 
@@ -116,10 +113,11 @@ func (d *Dispatcher) wakeAll() {
 	for i := range d.stripes {
 		s := &d.stripes[i]
 		now := s.lock(nil)
+		s.router.Tick(now) // It forgets the shards that have gone.
 		for _, c := range s.router.Calls() {
 			c.Request.(*call).events.nudge()
 		}
-		s.unlock(now)
+		s.unlock()
 	}
 }
 

@@ -39,7 +39,7 @@ func (d *Dispatcher) withWitness(view *topology.View, req *api.QueryRequest, ref
 	if index.GetState() != api.Index_BUILDING || table.Dropping || len(index.Ranges) == 0 {
 		return refusal
 	}
-	readAt, now := d.unfinished.get(index.Build, func() *atomic.Int64 { return new(atomic.Int64) }), int64(time.Since(d.epoch))
+	readAt, now := d.unfinished.get(index.Build, func() *atomic.Int64 { return new(atomic.Int64) }), int64(d.timer.now())
 	if last := readAt.Load(); last == 0 || now-last >= int64(recheckInterval) {
 		readAt.Store(now)
 		return refusal

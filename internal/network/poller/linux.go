@@ -42,6 +42,8 @@ type Conn struct {
 	net.Conn
 	// ReadsPerPoll may be lowered before Serve.
 	ReadsPerPoll int
+	// quiet is nil unless the connection is a bare socket.
+	quiet *quiet
 	// fd is -1 until served. It is closed under this lock and the poller's, so either keeps it open.
 	fd      int
 	writing sync.Mutex
@@ -168,7 +170,13 @@ func (p *Poller) watchFor(c *Conn, op int, events uint32) error {
 }
 
 // Wrap prepares a connection for Serve.
-func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn, ReadsPerPoll: readsPerPoll, fd: -1} }
+func Wrap(conn net.Conn) *Conn {
+	c := &Conn{Conn: conn, ReadsPerPoll: readsPerPoll, fd: -1}
+	if bare, ok := conn.(*net.TCPConn); ok {
+		c.quiet = newQuiet(bare)
+	}
+	return c
+}
 
 // Serve has Poll call read whenever c has something. Read must go on until it gets
 // an error, and return that. The caller must then call wait, which returns the
@@ -220,10 +228,12 @@ func (p *Poller) remove(c *Conn) {
 }
 
 func (c *Conn) Read(into []byte) (int, error) {
-	if c.fd < 0 {
+	switch {
+	case c.fd < 0 && c.quiet != nil:
+		return c.quiet.read(into)
+	case c.fd < 0:
 		return c.Conn.Read(into)
-	}
-	if c.reads == 0 {
+	case c.reads == 0:
 		return 0, ErrDrained
 	}
 	n, errno := quietCall(unix.SYS_READ, uintptr(c.fd), into)
@@ -243,12 +253,14 @@ func (c *Conn) Read(into []byte) (int, error) {
 
 // TryWrite writes without waiting, and returns how much the kernel took.
 func (c *Conn) TryWrite(data []byte) (int, error) {
-	if c.fd < 0 {
-		return tryWrite(c.Conn, data, write)
-	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.closed {
+	switch {
+	case c.fd < 0 && c.quiet != nil:
+		return c.quiet.tryWrite(data)
+	case c.fd < 0:
+		return tryWrite(c.Conn, data, write)
+	case c.closed:
 		return 0, net.ErrClosed
 	}
 	return write(uintptr(c.fd), data)

@@ -1,0 +1,77 @@
+package dispatch
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/network/router"
+)
+
+// timer is a dispatcher's only one. Every call gives its router a time at which it would be slow, and its link one at
+// which the node would be silent, and hardly any call lasts until then. A timer for each would wake a thread for
+// nothing, about as often as calls are made. This one is set for the earliest of them all, and then finds out what is left.
+type timer struct {
+	// epoch is where the dispatcher's times count from.
+	epoch time.Time
+	// at is when it fires, or router.Never. It is changed under the lock.
+	at atomic.Int64
+
+	mu    sync.Mutex
+	timer *time.Timer
+	// watched holds the links whose nodes may owe an answer.
+	watched []*link
+}
+
+func (t *timer) init(tick func()) {
+	t.epoch = time.Now()
+	t.at.Store(int64(router.Never))
+	t.timer = time.AfterFunc(router.Never, tick)
+}
+
+func (t *timer) now() time.Duration { return time.Since(t.epoch) }
+
+// fireBy must follow the change that makes something due then.
+func (t *timer) fireBy(at time.Duration) {
+	if at >= time.Duration(t.at.Load()) {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if at < time.Duration(t.at.Load()) {
+		t.at.Store(int64(at))
+		t.timer.Reset(at - t.now())
+	}
+}
+
+// watch has a link checked once, by some time at the latest.
+func (t *timer) watch(l *link, at time.Duration) {
+	t.mu.Lock()
+	t.watched = append(t.watched, l)
+	t.mu.Unlock()
+	t.fireBy(at)
+}
+
+// tick runs when the timer fires.
+func (d *Dispatcher) tick() {
+	t := &d.timer
+	t.mu.Lock()
+	t.at.Store(int64(router.Never))
+	links := append(make([]*link, 0, 32), t.watched...)
+	clear(t.watched)
+	t.watched = t.watched[:0]
+	t.mu.Unlock()
+
+	for _, l := range links {
+		l.watch()
+	}
+	now := t.now()
+	for i := range d.stripes {
+		s := &d.stripes[i]
+		if due := time.Duration(s.dueAt.Load()); due <= now {
+			s.tick()
+		} else {
+			t.fireBy(due)
+		}
+	}
+}

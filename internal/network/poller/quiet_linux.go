@@ -1,0 +1,65 @@
+package poller
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// quiet reads and writes a socket that the runtime watches, by quiet calls, and allocates nothing.
+// It has one reader and one writer at a time.
+type quiet struct {
+	raw     syscall.RawConn
+	in, out transfer
+	// These are made once, since a function that is passed to raw escapes.
+	readStep  func(fd uintptr) bool
+	writeStep func(fd uintptr)
+}
+
+type transfer struct {
+	data  []byte
+	n     int
+	errno unix.Errno
+}
+
+func newQuiet(conn *net.TCPConn) *quiet {
+	q := &quiet{}
+	q.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+	q.readStep = func(fd uintptr) bool {
+		q.in.n, q.in.errno = quietCall(unix.SYS_READ, fd, q.in.data)
+		return q.in.errno != unix.EAGAIN
+	}
+	q.writeStep = func(fd uintptr) { q.out.n, q.out.errno = quietCall(unix.SYS_WRITE, fd, q.out.data) }
+	return q
+}
+
+func (q *quiet) read(into []byte) (int, error) {
+	q.in.data = into
+	err := q.raw.Read(q.readStep)
+	q.in.data = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case q.in.errno != 0:
+		return 0, os.NewSyscallError("read", q.in.errno)
+	case q.in.n == 0 && len(into) > 0:
+		return 0, io.EOF
+	}
+	return q.in.n, nil
+}
+
+func (q *quiet) tryWrite(data []byte) (int, error) {
+	q.out.data = data
+	err := q.raw.Control(q.writeStep)
+	q.out.data = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case q.out.errno != 0 && q.out.errno != unix.EAGAIN:
+		return 0, os.NewSyscallError("write", q.out.errno)
+	}
+	return q.out.n, nil
+}

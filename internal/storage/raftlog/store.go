@@ -67,11 +67,8 @@ type Store struct {
 	syncer struct {
 		sync.Mutex
 		active *segment
-		// direct, unless nil, writes to the segment directFor.
-		direct    *directWriter
-		directFor *segment
-		onSync    func(durable uint64)
-		idle      frame // buffers for the frame after next
+		onSync func(durable uint64)
+		idle   frame // buffers for the frame after next
 	}
 
 	mu struct {
@@ -121,10 +118,6 @@ func (s *Store) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.end.close()
-	if s.syncer.direct != nil {
-		err = errors.Join(err, s.syncer.direct.file.Close())
-		s.syncer.direct = nil
-	}
 	for _, g := range s.mu.segments {
 		err = errors.Join(err, g.file.Close())
 	}
@@ -238,22 +231,7 @@ func (s *Store) write(f *frame) (err error) {
 		}
 	}
 	size := len(f.bytes)
-	g := s.syncer.active
-	if s.syncer.directFor != g {
-		if s.syncer.direct != nil {
-			_ = s.syncer.direct.file.Close() // All that it wrote is synced.
-		}
-		if s.syncer.direct, err = s.directory.openDirect(g, f.start.offset()); err != nil {
-			return err
-		}
-		s.syncer.directFor = g
-	}
-	if s.syncer.direct != nil {
-		g.sealFrame(f.bytes)
-		err = s.syncer.direct.write(g, f.bytes, f.start.offset(), s.segmentBytes)
-	} else {
-		f.bytes, err = g.write(f.bytes, f.start.offset(), s.segmentBytes)
-	}
+	f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes)
 	if err != nil {
 		return err
 	}

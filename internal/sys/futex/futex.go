@@ -3,7 +3,8 @@
 // A channel would have the runtime wake a thread to look for the goroutine, wait
 // 50 µs in case the ringer's own thread takes it, and then wake a second thread to
 // look for more. A node does that thousands of times a second, for its syncer and
-// its lanes. So on Linux the waiter keeps its thread, and waits in the kernel.
+// its lanes. So on Linux the waiter keeps its thread, and waits in the kernel. Only if no
+// ring comes for some milliseconds does it park like any goroutine.
 //
 // That needs threads to spare. On one core it also costs more than it saves, so
 // there a bell is a channel.

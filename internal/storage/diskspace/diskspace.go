@@ -2,7 +2,7 @@
 // must be flushed, and even a delete takes room before it gives any, so the node has to
 // stop growing well before the end. As free space falls through a reserve R:
 //
-//	below R     the disk is FULL: writes that add data are refused
+//	below R     the disk is FULL: its shards go on without it, or else refuse writes that add data
 //	below R/2   the Raft log is cut to a few segments
 //	below R/4   compactions give up, and are tried again later
 //	below R/8   the ballast is deleted; if that does not help, the disk is EXHAUSTED, and deletes are refused too
@@ -94,7 +94,7 @@ func (m *Monitor) Disk() *api.Disk { return m.last.Load() }
 // State is that of the last measurement.
 func (m *Monitor) State() api.Disk_State { return m.Disk().State }
 
-// Full reports whether writes are being refused.
+// Full reports whether the disk is FULL or worse.
 func (m *Monitor) Full() bool { return m.State() != api.Disk_OK }
 
 // ShortensLog reports whether the Raft log should keep no more than it must.
@@ -154,7 +154,7 @@ func (m *Monitor) measure() *api.Disk {
 	}
 	m.last.Store(disk)
 	if was.State == api.Disk_OK && disk.State != api.Disk_OK {
-		m.cfg.Log.Warn("the disk is full; writes that add data are refused", "free", disk.FreeBytes, "reserve", disk.ReserveBytes)
+		m.cfg.Log.Warn("the disk is full; its shards go on without this node, or refuse writes that add data", "free", disk.FreeBytes, "reserve", disk.ReserveBytes)
 	} else if was.State != api.Disk_OK && disk.State == api.Disk_OK {
 		m.cfg.Log.Info("the disk has room again", "free", disk.FreeBytes)
 	}

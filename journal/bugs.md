@@ -12,7 +12,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | An old disk, an absent node and a re-imaged one revived a former catalog. | We had argued the case and then assumed it away, so the schedules kept out of it: no disk was lost until the last blank one had joined. | No voter is excused but by an operator. | `TestAnOldDiskAnAbsenteeAndABlankNodeReviveNoFormerCatalog`; planted `lost-store-excused` |
 | Two nodes that started once without their volumes killed their shards for good. | Tests emptied one disk at a time, and never brought it back before the repair had ended. | A blank store waits while a shard needs the old one, and the old one can return. | `TestVolumesThatWereNotMountedCostNothing` |
 | A majority on intact disks served nothing after two pauses, after a death during a planned restart, or after a restart that followed `give-up`. | We knew, and had called it a price. Every fault run ended by healing all nodes, so none asked whether two were enough. | A marker replaces pledges, and `give-up` is stored. | `TestAMajorityOnIntactDisksServes`, `TestWhereNobodyCanVouchTheOperatorDecides` |
-| A cluster that grew from one node was bootstrapped again when that node lost its disk. The good nodes then refused to start, and advised emptying them. | Every test cluster named all its first nodes in `--peers`, and the simulation had no bootstrap at all. We had written the case down as "not covered", for three founders, and not seen that with one it is a single lost disk. | A blank founder listens for members, a mistaken cluster gives way, and `--join-only` with `ledgerline init` closes the rest ([founding](founding.md)). | Grown clusters in the simulation and in chaos; planted `founder-does-not-listen` and `second-cluster-stays`; `test/process/bootstrap_test.go` |
+| A cluster that grew from one node was bootstrapped again when that node lost its disk. The good nodes then refused to start, and advised emptying them. | Every test cluster named all its first nodes in `--peers`, and the simulation had no bootstrap at all. We had written the case down as "not covered", for three founders, and not seen that with one it is a single lost disk. | A blank founder listens for members, a mistaken cluster gives way, and `--join-only` with `ledgerline init` closes the rest ([founding](founding.md)). | Grown clusters in the simulation and in chaos; planted `founder-does-not-listen` and `founder-needs-no-init`; `test/process/bootstrap_test.go` |
 | If all nodes came back at new addresses, catalog replicas that were not on founders never found each other. | No test moved more than the founders, whose addresses are on every command line. | Nodes pass addresses on while the catalog does not answer. | `TestEveryNodeComesBackAtANewAddress` |
 | Nothing compared a shard's replicas, so one with a wrong state served until a client noticed, and `status` saw nothing. | Audits read each shard at its leader, and the simulation compared logs but not states. | [Consistency checks](consistency-checks.md), in the background and at the end of every fault run. | `TestALeaderThatDiffersIsRebuilt`; planted `snapshot-drops-results`, `check-ends-early` and `odd-leader-stays` |
 | Disks that filled together stopped every node, at each start again, so nothing could be read or dropped. | We filled one disk at a time, by a limit on file sizes, and the tests wanted that node to stop. | Writes are refused at a reserve, and a ballast lets a node start ([full-disks](full-disks.md)). | `test/process/diskfull_linux_test.go`, on small volumes; the simulation draws full disks |
@@ -61,7 +61,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | Found by reading, for the same restores: a build kept chunks that its table had lost, or became ready without chunks that it had lost itself. | The same. | A fetch names where chunks were read, and a chunk shows the last receipt. | `TestAChunkFromALostFutureIsNoticed`, `TestABuildThatHasLostChunksNeverBecomesReady` |
 | A gap in the Raft log is found again at every start until its segment goes. So a repaired node whose process merely restarted needed both partners, or an operator if one was lost. No answer was wrong. | The simulation did find it, but its operator was then allowed to step in. A review of that change found the cause. | The marker vouches unless a replica's log lacks something now. The operator is as strict as before. | Planted `mended-gap-doubts-marker` |
 | HTTP and Python callers could not tell a reinstalled founder's second cluster from their own. | Only the Go client was tried against one. | The header `Ledgerline-Cluster`, which the Python client sends back. | `TestAFounderThatWasWipedOnPurposeSaysHowToStartAfresh`, `test_keeps_to_its_cluster` |
-| A wiped founder that nobody could reach let a client create a table in a second cluster. Several such founders also said `not_found`. | It was known, and argued to be inherent. | [A note outside the data directory](founding.md). Every cluster that was started unasked is provisional. | `TestAFounderThatRemembersItsClusterBootstrapsNoOther`, `TestANoteOutlastsItsDirectory` |
+| A wiped founder that nobody could reach let a client create a table in a second cluster. Several such founders also said `not_found`. | It was known, and argued to be inherent. | [A note outside the data directory](founding.md). Since replaced: only `ledgerline init` begins a cluster. | `TestAFounderThatNobodyCallsBeginsNoOtherCluster` |
 | Two logs that lost their ends across a reboot passed for sound, and denied acknowledged writes. | The one test with two such logs kept the machines' markers. Schedules lose one disk at a time. | [The log's end is recorded](damage.md#the-raft-log) beside it. | `TestTwoLogsThatLoseTheirEndsAcrossAReboot`, `FuzzRecoveryOfManyLogs`; schedules that cut two logs |
 | A lost end that only the marker had shown was forgotten if the node crashed early in that start. Found by reading. | It shows only with a second damaged disk. | It becomes a gap in the log before the marker moves. | `TestALostEndIsReportedAtEveryStart` |
 | A damaged replica vouched for an old disk, although it knew that more had been committed. Acknowledged writes were denied. | No test drew an old disk and a damaged one together. | Nobody recovers while such an entry is in no log. | `TestADamagedDiskDoesNotVouchForAnOldOne` |

@@ -26,7 +26,7 @@ answering 45 such reads in eight schedules, which left only the check. Both chan
 | 13 | Three acts of damage, two of them to two logs while the third machine is away. That one used to be drawn afresh, and was often one of the two. | `nothing-lent` |
 | 19 | Six traps in turn (`aimed.go`) | `mended-gap-doubts-marker`, `half-snapshot-passes`, `removal-not-sealed`, `first-run-trusts-itself`, `target-outlives-its-replica`, `unattested-read` |
 
-For `second-cluster-stays`, an emptied founder is now often cut off as well.
+For `second-cluster-stays`, which has since gone with the rule that it broke, an emptied founder is now often cut off as well.
 
 **The result.** On `4d0de51` all 103 were caught, in five minutes on 11 cores, and 86 of them by the first hundred seeds. The slowest were `mended-gap-doubts-marker` (seed 2,119),
 `index-drop-times-out` (984) and `lost-end-not-noticed` (788). Without a bug, every seed that caught one passes.

@@ -13,6 +13,9 @@ import (
 // all the same: that no email gets two owners or hides its one (contest.go), and that every index ends up with just
 // the entries that its table calls for.
 
+// grantDelay outlasts a reboot, and is within the time that a write waits for its claim.
+const grantDelay = 2500 * time.Millisecond
+
 // maybeDisaster ends some schedules with one.
 func (w *world) maybeDisaster(load *workload) {
 	var strike func(*contest)
@@ -51,8 +54,9 @@ func (w *world) restore(c *contest, machines []*machine) {
 		backups[m] = m.copyDisk()
 	}
 	if len(machines) < len(w.machines) {
-		w.grantsHeldUntil = w.now + between(w.schedule, 2*time.Second, 3*time.Second)
+		w.holdingGrants = true
 		w.sleep(between(w.schedule, time.Second/4, time.Second/2))
+		w.holdingGrants = false
 	}
 	if w.view.Version != version || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil }) {
 		return
@@ -73,7 +77,10 @@ func (w *world) restore(c *contest, machines []*machine) {
 			m.boot()
 		}
 	}
-	w.sleep(max(w.fetchesHeldUntil, w.grantsHeldUntil) - w.now + w.upTo(time.Second))
+	w.sleep(w.fetchesHeldUntil - w.now + w.upTo(time.Second))
+	if len(machines) < len(w.machines) {
+		w.sleep(grantDelay)
+	}
 }
 
 // restoreIndexShard sets back only the machines of one shard of emails. Writes on the others may hold claims that it forgets.
@@ -83,7 +90,7 @@ func (w *world) restoreIndexShard(c *contest) {
 	}
 }
 
-// giveUpIndexShard lets one replica of a shard of emails fall behind, and gives up the rest. The catalog hears of that later.
+// giveUpIndexShard lets one replica of a shard of emails fall behind, and gives up the rest.
 func (w *world) giveUpIndexShard(c *contest) {
 	s := c.anyShard()
 	if s == nil {
@@ -92,8 +99,8 @@ func (w *world) giveUpIndexShard(c *contest) {
 	last := oneOf(w.schedule, s.Members...)
 	behind, version := w.homes[last.Node], w.view.Version
 	behind.stranded = s.Id
+	defer func() { behind.stranded = 0 }()
 	w.sleep(between(w.schedule, time.Second/2, time.Second))
-	behind.stranded = 0
 	if w.view.Version != version {
 		return
 	}
@@ -106,13 +113,14 @@ func (w *world) giveUpIndexShard(c *contest) {
 		}
 	}
 	w.forgetTruths(c)
-	for _, p := range w.processes() {
-		p.do(func() { p.host.GiveUp(lost) })
-	}
-	w.fetchesHeldUntil = w.now + w.upTo(4*time.Second)
-	w.sleep(w.fetchesHeldUntil - w.now + w.upTo(time.Second))
+	w.truths[s.Id].forked = true
+	w.fetchesHeldUntil = w.now + between(w.schedule, 0, 3*time.Second)
 	w.givingUp = true
 	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
+	w.await("the catalog to give replicas up", func() bool { return !w.givingUp })
+	w.sleep(time.Second / 2) // Those that were given up hear of it first, or they would bring the last one up to date.
+	behind.stranded = 0
+	w.sleep(3 * time.Second)
 }
 
 // forgetTruths keeps only what is still so after a loss.

@@ -133,8 +133,8 @@ type world struct {
 	stalledUntil time.Duration
 	// No index shard's fetch is sent before then.
 	fetchesHeldUntil time.Duration
-	// No base shard hears before then that a claim is granted.
-	grantsHeldUntil time.Duration
+	// While holdingGrants is set, base shards hear late that their claims are granted.
+	holdingGrants bool
 
 	stats Stats
 	err   error

@@ -33,6 +33,8 @@ type truth struct {
 	altered bool
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
+	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
+	forked bool
 	table   *api.Table // as a base shard last logged it
 	leases
 }
@@ -85,7 +87,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
 	p.machine.disk.used[replica] = true
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
-	if first, ok := entries[e.GetIndex()]; ok && first != digest {
+	if first, ok := entries[e.GetIndex()]; ok && first != digest && !p.truths[id].forked {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
 	}
 	entries[e.GetIndex()] = digest
@@ -209,7 +211,7 @@ func (e watchedEnv) CallFor(parent *shard.Request, to api.ShardID, req *wire.Req
 func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Reply)) func(*wire.Reply) {
 	var reached api.LSN
 	var term api.Term
-	if t := w.process.truths[to]; t != nil {
+	if t := w.process.truths[to]; t != nil && !t.forked {
 		reached, term = t.reached, t.term
 	}
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
@@ -240,11 +242,11 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 	}
 }
 
-// late has some grants reach their callers only when grants are no longer held.
+// late delays a grant while grants are being held.
 func (e watchedEnv) late(done func(*wire.Reply)) func(*wire.Reply) {
 	return func(reply *wire.Reply) {
-		if held := e.process.grantsHeldUntil - e.process.now; held > 0 && reply.Error == nil && e.process.chance(50) {
-			e.After(held, func() { done(reply) })
+		if e.process.holdingGrants && reply.Error == nil {
+			e.After(grantDelay, func() { done(reply) })
 			return
 		}
 		done(reply)

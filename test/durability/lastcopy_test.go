@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -131,4 +132,21 @@ func (l *lab) numberOf(status *api.StatusReply, id api.NodeID) int {
 	}
 	l.t.Fatalf("there is no node %d", id)
 	return 0
+}
+
+func TestALoneSurvivorRebuildsItsIndexes(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	time.Sleep(time.Second) // Every replica has every write, so none may be lost.
+	l.kill(b, c)
+	eventually(t, func() error {
+		_, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n2", "n3"}})
+		return err
+	})
+	l.write(30)
+	l.verify()
+
+	l.restart(b, c) // The new shards have one replica each, and must now get more.
+	l.awaitStatus(healthy)
+	l.recovers(a)
 }

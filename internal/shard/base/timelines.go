@@ -16,8 +16,13 @@ import (
 // So each leader's changes make a timeline, with a random id, and an index shard names what it has by
 // LSN and timeline. If this shard has that change, it has all the same changes before it, as in Raft's log matching.
 
-// maxTimelines are kept. An index shard that has slept through more leaders cannot be checked, and is rebuilt.
-const maxTimelines = 256
+// A timeline is kept for as long as the change log reaches back to it, since an index shard that is away may be there.
+const (
+	// minTimelines are kept in any case, for an index shard that is set back.
+	minTimelines = 256
+	// maxTimelines bounds what each new leader stores again. An index shard that has slept through more cannot be checked, and is rebuilt.
+	maxTimelines = 1 << 14
+)
 
 // skippedLSNs is more than a shard can have lost.
 const skippedLSNs = 1 << 32
@@ -33,6 +38,9 @@ func (m *machine) enterTimeline(id uint64) {
 	}
 	t := &m.timelines
 	dropped := max(len(t.Ids)+1-maxTimelines, 0)
+	for len(t.Ids)-dropped >= minTimelines && (len(m.builds) == 0 || t.Starts[dropped+1] < m.state.Trimmed) {
+		dropped++
+	}
 	t.Ids = append(t.Ids[dropped:], id)
 	t.Starts = append(t.Starts[dropped:], m.state.Lsn)
 	m.set([]byte{timelinesPrefix}, t)

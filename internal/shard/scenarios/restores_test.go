@@ -128,3 +128,63 @@ func TestAClaimFromALostTermIsNoticed(t *testing.T) {
 	x.shard().FailOver()
 	x.expectLost(true)
 }
+
+func TestAnIndexShardSleepsThroughHundredsOfElections(t *testing.T) {
+	s := begin(t)
+	x := s.ready(openOrders())
+	s.open("ann", 0).succeeds()
+	s.Run(tick)
+	x.shard().Crash()
+	for range 300 {
+		s.home("ann").FailOver()
+		s.open("ann", 0).succeeds()
+	}
+	x.shard().Elect()
+	x.expectLost(false)
+	x.list().shows("ann")
+}
+
+func TestARestoredUniqueIndexWaitsForEverySource(t *testing.T) {
+	s := begin(t)
+	x := s.ready(unique("email"))
+	restore := x.shard().BackUp()
+	s.signUp("ann", "a@").succeeds()
+	s.Run(tick)
+
+	held := s.Hold(of(s.home("ann"), changes))
+	restore()
+	s.signUp("bob", "a@").gets(api.Error_UNAVAILABLE)
+	login := x.lookUp("a@").waits(200 * time.Millisecond)
+	held.Release()
+	login.shows("ann")
+	s.Run(tick)
+	s.signUp("bob", "a@").gets(api.Error_DUPLICATE)
+}
+
+func TestARestoredUniqueIndexWaitsForAClaimThatItHasForgotten(t *testing.T) {
+	s := begin(t)
+	x := s.ready(unique("email"))
+	restore := x.shard().BackUp()
+	held := s.Hold(answered(intent))
+	ann := s.signUp("ann", "a@")
+	held.Await()
+	grant := held.Steal()
+	held.Release()
+
+	restore()
+	s.Run(500 * time.Millisecond)
+	s.signUp("bob", "a@").gets(api.Error_UNAVAILABLE)
+	takeAll(grant)
+	ann.succeeds()
+	s.Run(tick)
+	s.signUp("bob", "a@").gets(api.Error_DUPLICATE)
+}
+
+func TestALastCopyRefusesWithoutHearingFromTheCatalog(t *testing.T) {
+	s, x := annSignedUp(t)
+	x.shard().MajorityGivenUp = true
+	x.shard().FailOver()
+	x.lookUp("b@x").gets(api.Error_INDEX_NOT_READY)
+	s.signUp("bob", "b@x").gets(api.Error_INDEX_NOT_READY)
+	x.expectLost(true)
+}

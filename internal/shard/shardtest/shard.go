@@ -24,6 +24,8 @@ type Shard struct {
 	Suspended time.Duration
 	// Disk, if set, is what its leader is told of a full disk.
 	Disk *wire.FullDisk
+	// MajorityGivenUp is what its leaders are told of an operator's word.
+	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
 
@@ -298,7 +300,7 @@ func (t *term) Number() api.Term { return t.number }
 
 func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
 
-func (t *term) MajorityGivenUp() bool { return false }
+func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
 
 func (t *term) tick() {
 	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {

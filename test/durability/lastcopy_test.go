@@ -143,6 +143,7 @@ func TestALoneSurvivorRebuildsItsIndexes(t *testing.T) {
 		_, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n2", "n3"}})
 		return err
 	})
+	eventually(t, func() error { return l.put(t.Context()) }) // It is refused until the index has been rebuilt.
 	l.write(30)
 	l.verify()
 

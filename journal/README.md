@@ -51,6 +51,7 @@ machines, and each file says how far to trust its own.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
 - [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
 - [timelines](timelines.md): how an index notices that it and its table were restored to different moments.
+- [forgetful-indexes](forgetful-indexes.md): what a unique index may say after reboots, or when only its last copy is left.
 - [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.
 - [leader-leases](leader-leases.md): lookups without a round.
 - [one-hop-login](one-hop-login.md): entries that carry their records.
@@ -59,6 +60,7 @@ machines, and each file says how far to trust its own.
 **Testing**
 - [follower-pages](follower-pages.md): the parts of an index shard, and how a follower learns its lag.
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.
+- [checks](checks.md): the long runs of chaos and the simulation, failed ones too.
 - [checker](checker.md): checking a history from outside.
 - [simulation](simulation.md): the real code, from a seed.
 - [planted-bugs](planted-bugs.md): a hunt for all of them, and schedules aimed at the rare ones.

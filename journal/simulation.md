@@ -45,7 +45,7 @@ It demanded that an index answer during a detour, though its change log of 4 KiB
 
 **The long run.** Seeds 1 to 100,000 took 16 minutes on 14 threads of a busy machine: 325 simulated hours, 52 million calls, 861,000 faults,
 23,000 old disks and 700,000 snapshots. One schedule failed, on the suspended witness of `bugs.md`. With its fix all 100,000 passed at adbb722,
-and the next 30,000 at b750681. All 26 planted bugs were caught, the slowest by seed 3,059. [The last check](../docs/promises.md#the-last-check) has the runs with pledges.
+and the next 30,000 at b750681. All 26 planted bugs were caught, the slowest by seed 3,059. [The long runs](checks.md) include those with pledges.
 
 **What it does not cover.** Pebble, the transport, the real client, data races, torn writes, a full disk, clocks that run at different
 rates, and anything that needs many records or more than six nodes. Those are left to `ledgerline chaos` and the packages' own tests.

@@ -35,7 +35,7 @@ type truth struct {
 	partial bool
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
 	forked bool
-	table   *api.Table // as a base shard last logged it
+	table  *api.Table // as a base shard last logged it
 	leases
 }
 

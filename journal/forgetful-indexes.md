@@ -1,0 +1,46 @@
+# An index shard that may have forgotten
+
+**The problem.** A unique index answers "nobody has this" from its own state, and the restart rule makes up for only one old disk. An attack from outside found two ways past that.
+After `give-up`, a last copy that was behind granted 100 of 100 emails that were taken. And after a restore, a shard went by what it had until its first fetch.
+In both the table was intact, so the right answer was there to be had. This was settled by argument and tests. Its cost in time was not measured.
+
+## After reboots
+
+| Option | Verdict |
+|---|---|
+| Catch up with every source after each election | One dead source would stop every sign-up after any failover. |
+| Rebuild after all machines have rebooted | A power cut would cost hours. |
+| Catch up when *all* replicas have rebooted | Two old disks and a third that was behind forget just as much. |
+| A flag in the answers of the restart rule | It would have to outlive elections and further restarts, so it must be logged anyway. |
+| **Log the crash vector while the shard is sound, and doubt once two incarnations differ from it** (chosen) | The vector already changes with each reboot, by a random number that no backup has. Any leader can tell from its state, and a rolling reboot raises no doubt. |
+
+**Catching up is not enough.** A write may hold a claim that the shard has forgotten, and commit after the fetch. So each source first waits until the attempts that had sent the shard
+an intent are applied. Claims that come meanwhile are refused and not held, or each side would wait for the other. Clients try again.
+We considered having the sources send their open claims again, but two may have asked for one value, and neither need know yet which was granted.
+
+**What it costs.** One logged command in each unique shard for each reboot. After a power cut, one more call to each source, and then a fetch. While any source is down,
+such a shard takes no new value and lets a login with an unknown email time out. Logins that find their record go on, by reading it at its base shard.
+
+## After `give-up`
+
+Catching up would be right if those that were given up were dead, but they may only be cut off, and granting. So a leader whose voters are mostly given up logs that its shard is lost before it serves.
+It needs no copy of the catalog for that. The other shards of the build refuse once they see the catalog's mark.
+
+The rebuild then never began on a lone survivor: new shards needed most of the known nodes, and were filled up with absent ones. The catalog now records that a node is given up,
+until it is heard again, and counts it for neither. Such a shard has fewer replicas, and gets the rest when there are nodes for them.
+
+## Tests
+
+The checker cannot judge a history that has lost writes. So the simulation's disasters run a simpler contest (`contest.go`), in which no account is ever changed.
+
+| Planted bug | First seed that caught it |
+|---|--:|
+| `last-copy-of-index-answers` | 6 |
+| `restored-index-grants` | 14 |
+| `restored-index-denies` | 39 |
+| `forgotten-claim-commits` | 54 |
+
+**Where we were wrong.** The first and the last went uncaught for minutes, by faults of the schedules. The last copy was brought up to date before it heard of the give-up,
+and the rival's grant was held back as long as the forgotten one. The first bug removes three guards at once, since they overlap.
+
+**What remains.** An ordinary index has no such doubt. It gets its entries back by fetching, but not a spread or a leave mark that it has forgotten.

@@ -629,8 +629,8 @@ type Feed struct {
 	Diverged bool `protobuf:"varint,10,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The source has logged that every shard of the build has its whole scan. Pushes leave this out.
 	Scanned bool `protobuf:"varint,11,opt,name=scanned,proto3" json:"scanned,omitempty"`
-	// A push ends a leave mark, so pages are slower until it has arrived.
-	EndsMark      bool `protobuf:"varint,12,opt,name=ends_mark,json=endsMark,proto3" json:"ends_mark,omitempty"`
+	// Somebody may be waiting for this push, or it ends a leave mark. Others wait for company on their link.
+	Prompt        bool `protobuf:"varint,12,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,9 +742,9 @@ func (x *Feed) GetScanned() bool {
 	return false
 }
 
-func (x *Feed) GetEndsMark() bool {
+func (x *Feed) GetPrompt() bool {
 	if x != nil {
-		return x.EndsMark
+		return x.Prompt
 	}
 	return false
 }
@@ -1362,7 +1362,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x05nodes\x12\x18\n" +
 	"\afetches\x18\x03 \x03(\fR\afetches\"&\n" +
 	"\x0eRefreshesReply\x12\x14\n" +
-	"\x05feeds\x18\x01 \x03(\fR\x05feeds\"\x84\x03\n" +
+	"\x05feeds\x18\x01 \x03(\fR\x05feeds\"\xff\x02\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\x05after\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05after\x12!\n" +
 	"\athrough\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\athrough\x127\n" +
@@ -1375,8 +1375,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bdiverged\x18\n" +
 	" \x01(\bR\bdiverged\x12\x18\n" +
-	"\ascanned\x18\v \x01(\bR\ascanned\x12\x1b\n" +
-	"\tends_mark\x18\f \x01(\bR\bendsMark\"\xa6\x01\n" +
+	"\ascanned\x18\v \x01(\bR\ascanned\x12\x16\n" +
+	"\x06prompt\x18\f \x01(\bR\x06prompt\"\xa6\x01\n" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +

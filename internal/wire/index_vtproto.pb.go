@@ -228,7 +228,7 @@ func (m *Feed) CloneVT() *Feed {
 	r.Timeline = m.Timeline
 	r.Diverged = m.Diverged
 	r.Scanned = m.Scanned
-	r.EndsMark = m.EndsMark
+	r.Prompt = m.Prompt
 	if rhs := m.Mutations; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -798,7 +798,7 @@ func (this *Feed) EqualVT(that *Feed) bool {
 	if this.Scanned != that.Scanned {
 		return false
 	}
-	if this.EndsMark != that.EndsMark {
+	if this.Prompt != that.Prompt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1622,9 +1622,9 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EndsMark {
+	if m.Prompt {
 		i--
-		if m.EndsMark {
+		if m.Prompt {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2522,7 +2522,7 @@ func (m *Feed) SizeVT() (n int) {
 	if m.Scanned {
 		n += 2
 	}
-	if m.EndsMark {
+	if m.Prompt {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4199,7 +4199,7 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Scanned = bool(v != 0)
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndsMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Prompt", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4216,7 +4216,7 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.EndsMark = bool(v != 0)
+			m.Prompt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

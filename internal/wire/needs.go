@@ -20,7 +20,7 @@ func (r *Request) Priority() Priority {
 	case *Request_Query, *Request_Get, *Request_Read, *Request_Bucket, *Request_Relay:
 		return Urgent
 	case *Request_Feed:
-		if !op.Feed.EndsMark {
+		if !op.Feed.Prompt {
 			return Routine
 		}
 	}

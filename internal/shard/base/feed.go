@@ -20,21 +20,24 @@ const (
 	// A subscription ends this long after its fetch, or once this much has been pushed.
 	subscriptionTime  = 2 * time.Second
 	subscriptionBytes = 256 << 10
+	// An index shard that has asked for the present may be waiting for a claim to be decided. For so long its pushes are prompt.
+	promptFor = 50 * time.Millisecond
 )
 
 // feed is what the leader knows of one index shard.
 type feed struct {
-	build      api.BuildID
-	subscriber shard.Address // zero if there is none
-	fetchedAt  time.Duration
-	logEnd     uint64  // the bytes ever logged, as of that time
-	sent       api.LSN // the subscriber has been sent all up to this LSN, and nothing since concerns it
-	pushed     int     // bytes, since the last fetch
-	checkpoint api.LSN
-	backlog    time.Duration
-	heardAt    time.Duration // when it told of that
-	fullDisk   *wire.FullDisk
-	fullUntil  time.Duration
+	build       api.BuildID
+	subscriber  shard.Address // zero if there is none
+	fetchedAt   time.Duration
+	logEnd      uint64  // the bytes ever logged, as of that time
+	sent        api.LSN // the subscriber has been sent all up to this LSN, and nothing since concerns it
+	promptUntil time.Duration
+	pushed      int // bytes, since the last fetch
+	checkpoint  api.LSN
+	backlog     time.Duration
+	heardAt     time.Duration // when it told of that
+	fullDisk    *wire.FullDisk
+	fullUntil   time.Duration
 	lease
 }
 
@@ -54,6 +57,9 @@ func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 	if b := l.build(fetch.Build); b != nil {
 		l.hear(b, req.From.Shard, fetch)
+		if fetch.Needed == 0 && b.Definition.Unique {
+			l.feedOf(b, req.From.Shard).promptUntil = l.term.Now() + promptFor
+		}
 	}
 	if fetch.Needed != 0 && fetch.Needed <= l.state.Lsn && l.hasAllOf(fetch) {
 		l.answerFetch(req, fetch, false)
@@ -151,7 +157,7 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 			continue
 		}
 		to := f.subscriber
-		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, EndsMark: endsMark}
+		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, Prompt: endsMark || l.term.Now() < f.promptUntil}
 		if len(mutations) > 1 {
 			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}

@@ -72,6 +72,7 @@ type Ingester struct {
 	overallOutdated bool
 
 	fullDisk                       *wire.FullDisk // as of the last tick
+	announced                      bool           // the sources may believe in a backlog
 	fetchesSent                    uint64
 	startedAt, announcedAt, saveAt time.Duration
 }

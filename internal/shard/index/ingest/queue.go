@@ -228,7 +228,8 @@ func (in *Ingester) estimateBacklog(now time.Duration, elapsedSeconds float64) {
 		q.rate += (float64(q.drained)/elapsedSeconds - q.rate) / 4
 	}
 	if q.backlog > announceInterval && q.rate > 0 {
-		q.backlog = time.Duration(float64(q.mutations) / q.rate * float64(time.Second))
+		// Just after a stall of the machine the rate is far too low, and so the age bounds what it says.
+		q.backlog = min(time.Duration(float64(q.mutations)/q.rate*float64(time.Second)), 2*q.backlog)
 	}
 	for _, s := range in.sources {
 		if s.behindSince != 0 && now-s.behindSince < 2*HealthyLag && s.queued > 0 {

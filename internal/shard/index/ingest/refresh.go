@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -58,9 +59,12 @@ func (in *Ingester) divide() {
 // tickRefreshes sends those that are due. Each span has its own phase of the wall clock, at which all
 // index shards refresh it, so that one round at the aggregator serves them all. A wrong clock only causes more rounds.
 func (in *Ingester) tickRefreshes(now time.Duration) {
-	announce := in.queue.backlog > announceInterval && now-in.announcedAt >= announceInterval
+	// The end of a backlog is news too, or one hiccup would hold writes back until the next refresh.
+	backlog := in.queue.backlog > announceInterval
+	announce := (backlog || in.announced) && now-in.announcedAt >= announceInterval
 	if announce {
 		in.announcedAt = now
+		in.announced = backlog || slices.ContainsFunc(in.spans, func(sp *span) bool { return sp.refreshing })
 	}
 	for i, sp := range in.spans {
 		if now < sp.refreshAt && !announce {

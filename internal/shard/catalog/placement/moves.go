@@ -45,6 +45,10 @@ func (p *Plan) Changes() []Change {
 			changes = append(changes, c)
 		}
 	}
+	// Moves for evenness mend many links on their way, so gathering waits for them.
+	if !slices.ContainsFunc(p.shards, func(s *shard) bool { return s.moving }) {
+		changes = append(changes, p.gather(p.shards)...)
+	}
 	limit := len(changes) + handOversPerRound
 	for _, g := range p.groups {
 		for !g.catalog && len(changes) < limit {
@@ -91,7 +95,7 @@ func (p *Plan) shrink(s *shard) (Change, bool) {
 			}
 			return 1
 		}
-		return cmp.Or(s.crowding(a, nil)-s.crowding(b, nil), s.group.compareReplicas(a, b))
+		return cmp.Or(s.crowding(a, nil)-s.crowding(b, nil), s.pull(b, b)-s.pull(a, a), s.group.compareReplicas(a, b))
 	})
 	s.remove(from)
 	s.leaving, s.steady = append(s.leaving, from), false
@@ -132,18 +136,29 @@ func (p *Plan) levelReplicas(g *group) (Change, bool) {
 		return evens(g.replicas[from.index]-g.replicas[to.index], from.replicas-to.replicas)
 	}
 	for _, from := range p.givers(g.compareReplicas, gains) {
+		takers := slices.DeleteFunc(slices.Clone(p.open), func(to *node) bool { return !gains(from, to) })
+		var best offer
 		for _, s := range g.shards {
-			if !s.steady || !slices.Contains(s.staying, from) {
+			if !s.steady && !s.moving || !slices.Contains(s.staying, from) {
 				continue
 			}
-			to := p.target(s, from)
-			if to != nil && gains(from, to) && s.crowding(to, from) <= s.crowding(from, from) && p.hasRoom(s, to, movesPerNode) {
-				return p.move(s, from, to), true
+			to := p.targetAmong(takers, s, from)
+			if to == nil || s.crowding(to, from) > s.crowding(from, from) {
+				continue
 			}
+			if o := s.offer(from, to); best.shard == nil || o.gain > best.gain || o.gain == best.gain && !p.ready(best) {
+				best = o
+			}
+		}
+		// If the best shard has to wait, so does the giver. To move another would part that one from its fellows.
+		if best.shard != nil && p.ready(best) {
+			return p.move(best.shard, from, best.to), true
 		}
 	}
 	return Change{}, false
 }
+
+func (p *Plan) ready(o offer) bool { return o.shard.steady && p.hasRoom(o.shard, o.to, movesPerNode) }
 
 // givers returns the open nodes that have too much beside the lightest one,
 // heaviest first.
@@ -231,7 +246,7 @@ func (p *Plan) move(s *shard, from, to *node) Change {
 		c.Preferred = s.preferred.ID
 	}
 	if !s.unborn {
-		s.steady, s.joining = false, true
+		s.steady, s.joining, s.moving = false, true, true
 		p.countCopy(s, to)
 	}
 	return c

@@ -4,7 +4,8 @@
 // In order of importance it wants: each shard's replicas on as many nodes that are not
 // being emptied; as few of them in one zone as can be; each table and index
 // spread evenly, since load is even only within one of those; all replicas
-// spread evenly; and the same two for leaders. Every move that is not a repair
+// spread evenly; shards gathered on few links (see links.go); and leaders
+// spread evenly, as replicas are. Every move that is not a repair
 // improves the first of these measures that it changes, so moves come to an
 // end and none is ever undone.
 //
@@ -67,6 +68,7 @@ type Plan struct {
 	nodes  []*node
 	open   []*node // up, and neither emptying nor reserved
 	zones  int     // among the open nodes
+	inZone []int   // the open nodes, by zone
 	shards []*shard
 	groups []*group
 	copies int // under way
@@ -81,8 +83,8 @@ type node struct {
 	replicas, leaders int
 	// copies counts the copies under way that it sends or receives.
 	copies int
-	// partners counts how often each other node was chosen to go with it.
-	partners map[*node]int
+	// shared counts the shards that it has in common with each other node.
+	shared map[*node]int
 }
 
 func (n *node) open() bool { return n.Up && !n.Emptying && !n.reserved }
@@ -106,6 +108,8 @@ type shard struct {
 	// unborn shards exist only in this plan, so moving them is free.
 	unborn  bool
 	joining bool
+	// moving shards are in a move that is going well, and will soon be steady.
+	moving bool
 }
 
 type group struct {
@@ -113,8 +117,6 @@ type group struct {
 	shards  []*shard
 	// By node index.
 	replicas, leaders []int32
-	// fairShare is what every node will get of a group that is being placed.
-	fairShare int32
 }
 
 // New starts a plan. The order of nodes and shards must not depend on chance.
@@ -142,12 +144,17 @@ func New(nodes []Node, shards []Shard) *Plan {
 			continue // Its copies are stuck, and must not hold up others.
 		}
 		s.steady = !s.joining && len(s.leaving) == 0 && in.Healthy >= len(s.staying)
+		s.moving = s.joining || len(s.leaving) > 0 && in.Healthy >= s.wanted
 		for _, n := range find(in.Joining) {
 			p.countCopy(s, n)
 		}
 	}
 	if catalog := groups[0]; catalog != nil {
 		p.reserve(catalog.shards[0].staying)
+	}
+	p.inZone = make([]int, len(p.nodes))
+	for _, n := range p.open {
+		p.inZone[n.zone]++
 	}
 	return p
 }
@@ -176,7 +183,7 @@ func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
 		if _, ok := zones[in.Zone]; !ok {
 			zones[in.Zone] = len(zones)
 		}
-		n := &node{Node: in, index: i, zone: zones[in.Zone], partners: map[*node]int{}}
+		n := &node{Node: in, index: i, zone: zones[in.Zone], shared: map[*node]int{}}
 		byID[n.ID] = n
 		p.nodes = append(p.nodes, n)
 		if n.open() {
@@ -205,22 +212,23 @@ func (p *Plan) addShard(id api.ShardID, g *group, replicas int) *shard {
 // one node that is up and not emptying, and uses fewer than it is asked for if it must.
 func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
 	g := p.addGroup(false)
-	each := min(replicas, len(p.open))
-	g.fairShare = int32(count * each / len(p.open))
 	for i := range count {
-		s := p.addShard(first+api.ShardID(i), g, replicas)
+		p.addShard(first+api.ShardID(i), g, replicas)
+	}
+	for _, s := range g.shards {
 		s.unborn, s.steady = true, true
-		for range each {
+		for range min(replicas, len(p.open)) {
 			s.add(p.target(s, nil))
 		}
 		s.prefer(s.staying[0])
 	}
-	g.fairShare = 0
 	// Choosing one at a time can leave the last few shards a poor choice.
 	for {
 		if _, ok := p.levelReplicas(g); !ok {
 			break
 		}
+	}
+	for len(p.gather(g.shards)) > 0 {
 	}
 	for len(p.levelLeaders(g)) > 0 {
 	}
@@ -236,45 +244,49 @@ func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
 
 // target returns the best node for a replica that takes the place of the one
 // on from, or is a further one if from is nil. It returns nil if there is none.
-func (p *Plan) target(s *shard, from *node) *node {
+func (p *Plan) target(s *shard, from *node) *node { return p.targetAmong(p.open, s, from) }
+
+func (p *Plan) targetAmong(nodes []*node, s *shard, from *node) *node {
 	var best *node
 	var lowest [4]int
-	for _, n := range p.open {
-		cost := [4]int{s.crowding(n, from), 0, int(s.group.replicas[n.index]), n.replicas}
+	for _, n := range nodes {
+		held := int(s.group.replicas[n.index])
+		cost := [4]int{s.crowding(n, from), 0, held, n.replicas}
 		if n.Full {
 			if !s.unborn || from != nil {
 				continue // Only a new shard has to go somewhere.
 			}
 			cost[1] = 1
 		}
-		if s.group.replicas[n.index] < s.group.fairShare {
-			// Otherwise the heaviest nodes would always come last, and together.
-			cost[3] = 0
+		if len(s.staying) > 0 && held < p.fairShare(s, n) {
+			// It will get more of the group in any case, so the only question is which shards.
+			cost[2], cost[3] = -1, 0
 		}
 		order := slices.Compare(cost[:], lowest[:])
-		if best != nil && order > 0 || slices.Contains(s.staying, n) || slices.Contains(s.leaving, n) {
+		if best != nil && order > 0 || s.has(n) {
 			continue
 		}
-		if best == nil || order < 0 || s.breakTie(n, best) < 0 {
+		if best == nil || order < 0 || s.breakTie(n, best, from) < 0 {
 			best, lowest = n, cost
 		}
 	}
 	return best
 }
 
-// breakTie orders two nodes that are equally light. A shard's first node is to
-// lead it. The others should be strangers to it, so that the work of a node
-// that fails falls on many.
-func (s *shard) breakTie(a, b *node) int {
-	order := cmp.Compare(a.copies, b.copies)
+// fairShare is how many replicas of a shard's group a node will hold when all is even, rounded down.
+func (p *Plan) fairShare(s *shard, n *node) int {
+	shards, inZone := len(s.group.shards), p.inZone[n.zone]
+	least, most := s.wanted/p.zones, (s.wanted+p.zones-1)/p.zones
+	return min(max(shards*s.wanted/len(p.open), shards*least/inZone), shards*most/inZone)
+}
+
+// breakTie orders two nodes that are equally light. A shard's first node is to lead it.
+func (s *shard) breakTie(a, b, from *node) int {
 	if len(s.staying) == 0 {
-		order = s.group.compareLeaders(a, b)
+		return cmp.Or(s.group.compareLeaders(a, b), cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
 	}
-	shared := 0
-	for _, n := range s.staying {
-		shared += n.partners[a] - n.partners[b]
-	}
-	return cmp.Or(order, shared, cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
+	return cmp.Or(s.pull(b, from)-s.pull(a, from), s.group.compareReplicas(a, b), a.copies-b.copies,
+		cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
 }
 
 // scatter is a hash that orders the nodes differently for every shard.
@@ -293,16 +305,20 @@ func (s *shard) crowding(n, from *node) (count int) {
 	return count
 }
 
+// has reports whether a node has a replica of the shard, if only one that is leaving.
+func (s *shard) has(n *node) bool {
+	return slices.Contains(s.staying, n) || slices.Contains(s.leaving, n)
+}
+
 func (s *shard) add(n *node) {
-	for _, earlier := range s.staying {
-		earlier.partners[n]++
-	}
+	s.link(n, 1)
 	s.staying = append(s.staying, n)
 	s.count(n, 1)
 }
 
 func (s *shard) remove(n *node) {
 	s.staying = slices.DeleteFunc(s.staying, func(other *node) bool { return other == n })
+	s.link(n, -1)
 	s.count(n, -1)
 }
 

@@ -36,16 +36,17 @@ func (p *Plan) Changes() []Change {
 			}
 		}
 	}
-	for _, g := range p.groups {
-		for !g.catalog {
-			c, ok := p.levelReplicas(g)
-			if !ok {
-				break
+	// Each kind of move waits for the kind before, which does much of its work on the way.
+	for _, worth := range []func(*group, *node, *node) bool{(*group).evensWithin, (*group).evensReplicas} {
+		for _, g := range p.groups {
+			if !g.catalog {
+				changes = append(changes, p.levelReplicas(g, worth)...)
 			}
-			changes = append(changes, c)
+		}
+		if p.waiting {
+			break
 		}
 	}
-	// Moves for evenness mend many links on their way, so gathering waits for them.
 	if !slices.ContainsFunc(p.shards, func(s *shard) bool { return s.moving }) {
 		changes = append(changes, p.gather(p.shards)...)
 	}
@@ -77,6 +78,7 @@ func (p *Plan) repair(s *shard) (Change, bool) {
 	}
 	to := p.target(s, from)
 	if to == nil || !p.hasRoom(s, to, repairsPerNode) {
+		p.waiting = p.waiting || to != nil
 		return Change{}, false
 	}
 	return p.move(s, from, to), true
@@ -95,7 +97,7 @@ func (p *Plan) shrink(s *shard) (Change, bool) {
 			}
 			return 1
 		}
-		return cmp.Or(s.crowding(a, nil)-s.crowding(b, nil), s.pull(b, b)-s.pull(a, a), s.group.compareReplicas(a, b))
+		return cmp.Or(s.crowding(a, nil)-s.crowding(b, nil), s.pull(b, b).compare(s.pull(a, a)), s.group.compareReplicas(a, b))
 	})
 	s.remove(from)
 	s.leaving, s.steady = append(s.leaving, from), false
@@ -129,33 +131,52 @@ func (p *Plan) unseat(s *shard) (Change, bool) {
 	return Change{Shard: s.id, Preferred: s.preferred.ID}, true
 }
 
-// levelReplicas makes one move that evens out a group. It takes from the
+// levelReplicas makes moves that even out a group. It takes from the
 // heaviest node that can give, so that no node gives what it must get back.
-func (p *Plan) levelReplicas(g *group) (Change, bool) {
-	gains := func(from, to *node) bool {
-		return evens(g.replicas[from.index]-g.replicas[to.index], from.replicas-to.replicas)
-	}
-	for _, from := range p.givers(g.compareReplicas, gains) {
-		takers := slices.DeleteFunc(slices.Clone(p.open), func(to *node) bool { return !gains(from, to) })
-		var best offer
-		for _, s := range g.shards {
-			if !s.steady && !s.moving || !slices.Contains(s.staying, from) {
-				continue
-			}
-			to := p.targetAmong(takers, s, from)
-			if to == nil || s.crowding(to, from) > s.crowding(from, from) {
-				continue
-			}
-			if o := s.offer(from, to); best.shard == nil || o.gain > best.gain || o.gain == best.gain && !p.ready(best) {
-				best = o
-			}
+func (p *Plan) levelReplicas(g *group, worth func(g *group, from, to *node) bool) (changes []Change) {
+	gains := func(from, to *node) bool { return worth(g, from, to) }
+	for givers := p.givers(g.compareReplicas, gains); len(givers) > 0; {
+		from := slices.MaxFunc(givers, g.compareReplicas)
+		o := p.bestOffer(g, from, gains)
+		if o.shard != nil && p.ready(o) {
+			changes = append(changes, p.move(o.shard, from, o.to))
+			continue
 		}
-		// If the best shard has to wait, so does the giver. To move another would part that one from its fellows.
-		if best.shard != nil && p.ready(best) {
-			return p.move(best.shard, from, best.to), true
+		// If the best shard has to wait, so does the giver: to move another would part that one from its fellows.
+		// Those that have no more than their share then wait too.
+		p.waiting = p.waiting || o.shard != nil
+		givers = slices.DeleteFunc(givers, func(n *node) bool {
+			return n == from || o.shard != nil && int(g.replicas[n.index]) <= p.fairShare(o.shard, n)
+		})
+	}
+	return changes
+}
+
+func (g *group) evensWithin(from, to *node) bool {
+	return g.replicas[from.index]-g.replicas[to.index] > 1
+}
+
+func (g *group) evensReplicas(from, to *node) bool {
+	return evens(g.replicas[from.index]-g.replicas[to.index], from.replicas-to.replicas)
+}
+
+// bestOffer returns, of the moves from a node that even out a group, the one that gathers its shards most.
+func (p *Plan) bestOffer(g *group, from *node, gains func(from, to *node) bool) (best offer) {
+	takers := slices.DeleteFunc(slices.Clone(p.open), func(to *node) bool { return !gains(from, to) })
+	for _, s := range g.shards {
+		if !s.steady && !s.moving || !slices.Contains(s.staying, from) {
+			continue
+		}
+		to := p.targetAmong(takers, s, from)
+		if to == nil || s.crowding(to, from) > s.crowding(from, from) {
+			continue
+		}
+		o := s.offer(from, to)
+		if best.shard == nil || o.gain.compare(best.gain) > 0 || o.gain == best.gain && !p.ready(best) {
+			best = o
 		}
 	}
-	return Change{}, false
+	return best
 }
 
 func (p *Plan) ready(o offer) bool { return o.shard.steady && p.hasRoom(o.shard, o.to, movesPerNode) }

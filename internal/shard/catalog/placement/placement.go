@@ -4,7 +4,7 @@
 // In order of importance it wants: each shard's replicas on as many nodes that are not
 // being emptied; as few of them in one zone as can be; each table and index
 // spread evenly, since load is even only within one of those; all replicas
-// spread evenly; shards gathered on few links (see links.go); and leaders
+// spread evenly; shards gathered on few links (see copysets.go); and leaders
 // spread evenly, as replicas are. Every move that is not a repair
 // improves the first of these measures that it changes, so moves come to an
 // end and none is ever undone.
@@ -72,6 +72,8 @@ type Plan struct {
 	shards []*shard
 	groups []*group
 	copies int // under way
+	// waiting says that a move has been put off until another has ended.
+	waiting bool
 }
 
 type node struct {
@@ -85,6 +87,8 @@ type node struct {
 	copies int
 	// shared counts the shards that it has in common with each other node.
 	shared map[*node]int
+	// copyset is nil for a node that is to be emptied.
+	copyset *copyset
 }
 
 func (n *node) open() bool { return n.Up && !n.Emptying && !n.reserved }
@@ -156,6 +160,7 @@ func New(nodes []Node, shards []Shard) *Plan {
 	for _, n := range p.open {
 		p.inZone[n.zone]++
 	}
+	p.findCopysets()
 	return p
 }
 
@@ -223,12 +228,7 @@ func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
 		s.prefer(s.staying[0])
 	}
 	// Choosing one at a time can leave the last few shards a poor choice.
-	for {
-		if _, ok := p.levelReplicas(g); !ok {
-			break
-		}
-	}
-	for len(p.gather(g.shards)) > 0 {
+	for len(p.levelReplicas(g, (*group).evensReplicas)) > 0 || len(p.gather(g.shards)) > 0 {
 	}
 	for len(p.levelLeaders(g)) > 0 {
 	}
@@ -285,7 +285,7 @@ func (s *shard) breakTie(a, b, from *node) int {
 	if len(s.staying) == 0 {
 		return cmp.Or(s.group.compareLeaders(a, b), cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
 	}
-	return cmp.Or(s.pull(b, from)-s.pull(a, from), s.group.compareReplicas(a, b), a.copies-b.copies,
+	return cmp.Or(s.pull(b, from).compare(s.pull(a, from)), s.group.compareReplicas(a, b), a.copies-b.copies,
 		cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
 }
 

@@ -1400,7 +1400,9 @@ type Shard struct {
 	// The members that were added, and are not yet known to have caught up.
 	Joining []ReplicaID `protobuf:"varint,9,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	// How many replicas it is to have: its table's number. 0 stands for three.
-	Replicas      uint32 `protobuf:"varint,14,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,14,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The load by which its leader is placed. It is a report's load, as of the last time that the nodes' parts of the whole changed much.
+	Load          uint32 `protobuf:"varint,30,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1510,13 @@ func (x *Shard) GetJoining() []ReplicaID {
 func (x *Shard) GetReplicas() uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Shard) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -1732,7 +1741,7 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"7\n" +
 	"\vUnindexable\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd1\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe5\x03\n" +
 	"\x05Shard\x12\x1b\n" +
 	"\x02id\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x02id\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12!\n" +
@@ -1745,7 +1754,8 @@ const file_api_catalog_proto_rawDesc = "" +
 	"\x04eras\x18\x10 \x03(\x06R\x04eras\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12'\n" +
 	"\ajoining\x18\t \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\ajoining\x12\x1a\n" +
-	"\breplicas\x18\x0e \x01(\rR\breplicas\"(\n" +
+	"\breplicas\x18\x0e \x01(\rR\breplicas\x12\x12\n" +
+	"\x04load\x18\x1e \x01(\rR\x04load\"(\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCATALOG\x10\x00\x12\b\n" +
 	"\x04BASE\x10\x01\x12\t\n" +

@@ -431,6 +431,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.PreferredLeader = m.PreferredLeader
 	r.Version = m.Version
 	r.Replicas = m.Replicas
+	r.Load = m.Load
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1200,6 +1201,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Load != that.Load {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2322,6 +2326,13 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Load != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Load))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Eras) > 0 {
 		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2973,6 +2984,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if len(m.Eras) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Eras)*8)) + len(m.Eras)*8
+	}
+	if m.Load != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6131,6 +6145,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			m.Load = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Load |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -48,8 +48,10 @@ type Report struct {
 	GivenUp []api.ReplicaID `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader's requests and commands a second, over the last few seconds. Absent until it has led for that long.
+	Load          *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -162,6 +164,13 @@ func (x *Report) GetGivenUp() []api.ReplicaID {
 func (x *Report) GetWaitingDamaged() api.ReplicaID {
 	if x != nil {
 		return x.WaitingDamaged
+	}
+	return 0
+}
+
+func (x *Report) GetLoad() uint32 {
+	if x != nil && x.Load != nil {
+		return *x.Load
 	}
 	return 0
 }
@@ -433,7 +442,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x9f\x04\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc1\x04\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -448,7 +457,9 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\aremoved\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12%\n" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
-	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\"\xee\x01\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x17\n" +
+	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
+	"\x05_load\"\xee\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -519,6 +530,7 @@ func file_internal_wire_report_proto_init() {
 	if File_internal_wire_report_proto != nil {
 		return
 	}
+	file_internal_wire_report_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_wire_report_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

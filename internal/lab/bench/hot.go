@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/record"
@@ -93,10 +94,14 @@ func (h hotRun) width(status *api.IndexStatusReply) uint32 {
 
 func (c *Cluster) heat(ctx context.Context, h hotRun) (*report.Result, error) {
 	var seen []sighting
+	var halfway usage.Metrics
 	h.during = func(ctx context.Context, start time.Time) error {
 		for ok := true; ok; ok = sleepUntil(ctx, time.Now().Add(pollInterval)) {
 			if status, err := c.client.IndexStatus(ctx, h.index); err == nil && time.Since(start) < c.Duration {
 				seen = append(seen, sighting{time.Since(start), h.width(status), status})
+			}
+			if halfway == nil && time.Since(start) >= c.Duration/2 {
+				halfway = c.metrics()
 			}
 		}
 		return nil
@@ -119,6 +124,7 @@ func (c *Cluster) heat(ctx context.Context, h hotRun) (*report.Result, error) {
 		r.Note("busiest_shard_over_mean", imbalance(seen[len(seen)/2], last))
 		return r, nil
 	}
+	r.AtMost("busiest_node_cpu_over_median", c.metrics().BusiestOverMedian(halfway, "process_cpu_seconds_total"), 1.5)
 	r.Note("width_at_start", float64(first.width))
 	r.Note("width_at_end", float64(last.width))
 	r.AtMost("spread_after_s", widened(seen, 2), 5)

@@ -193,6 +193,7 @@ func (r *replica) report() *wire.Report {
 			report.GivenUp = append(report.GivenUp, m.Replica)
 		}
 	}
+	report.Load = t.load.perSecond(t.Now())
 	t.leader.Report(report)
 	return report
 }

@@ -100,6 +100,9 @@ func (r *replica) avoided() bool {
 
 // serve passes on all but the requests that concern Raft itself.
 func (t *term) serve(req *shard.Request) {
+	if req.Priority() != wire.Routine {
+		t.load.count++
+	}
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)

@@ -52,6 +52,7 @@ type term struct {
 	synced   uint64
 	heldAcks []*wire.RaftMessage
 
+	load      load
 	rounds    rounds
 	lease     lease.Lease
 	followers map[api.ReplicaID]*follower
@@ -82,6 +83,7 @@ func (r *replica) beginTerm() {
 	invariant.Check(r.normal(), "a replica that may have forgotten something does not lead")
 	now := r.set.Lane.Now()
 	t := &term{number: r.raftTerm(), followers: map[api.ReplicaID]*follower{}, beganAt: now, majorityAt: now, heartbeatAt: now}
+	t.load.since = now
 	t.env = env{r, func() bool { return r.term == t }}
 	t.snapshots = snapshot.NewSender(&r.set.snapshots, t)
 	t.checker = consistency.NewChecker(&r.set.checks, r.shard, t)
@@ -113,6 +115,7 @@ func (t *term) Propose(command []byte, done func(any)) {
 	}
 	t.batches[last] = protowire.AppendBytes(t.batches[last], command)
 	t.results = append(t.results, done)
+	t.load.count++
 	t.r.set.gather(t)
 }
 

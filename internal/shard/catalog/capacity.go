@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog/placement"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
@@ -22,8 +23,6 @@ const (
 	schemaPercent = 40
 
 	pairsPerLane = 50_000
-	// Beyond so many lanes it is the node's one loop that cannot keep up.
-	maxUsefulLanes = 4
 )
 
 // layout is what a table's cost depends on.
@@ -49,7 +48,7 @@ func (l *leader) layoutOf(t *api.Table) layout {
 
 // checkCapacity refuses a layout for a table, whose id is 0 if it is new, that the cluster cannot carry.
 func (l *leader) checkCapacity(id api.TableID, wanted layout) *api.Error {
-	nodes, memory, lanes := activeNodes(l.ahead), 0, maxUsefulLanes
+	nodes, memory, lanes := activeNodes(l.ahead), 0, placement.MaxSize
 	for _, n := range l.ahead.Nodes() {
 		if h := l.roll.heard[n.Id]; h.MemoryBytes != 0 {
 			memory, lanes = min(cmp.Or(memory, h.MemoryBytes), h.MemoryBytes), min(lanes, h.Lanes)

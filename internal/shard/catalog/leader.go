@@ -32,6 +32,9 @@ type leader struct {
 	// The version that placement last saw, and when.
 	plannedVersion uint64
 	plannedAt      time.Duration
+	// The recorded loads were last compared with the reports at weighedAt, and have been far out so many times in a row.
+	weighedAt     time.Duration
+	misjudgements int
 	// erasDue is when silent nodes are next told of the eras.
 	erasDue time.Duration
 }
@@ -101,7 +104,7 @@ func (*leader) Prefetch(*shard.Request) func(kv.Reader) { return nil }
 func (l *leader) Tick() {
 	l.timers.tick(l.term.Now())
 	l.roll.tick(l.ahead)
-	for _, step := range []func(*edit){l.tendNodes, l.heedGiveUps, l.tendMembers, l.rebalance, l.raiseFormat} {
+	for _, step := range []func(*edit){l.tendNodes, l.heedGiveUps, l.tendMembers, l.recordLoads, l.rebalance, l.raiseFormat} {
 		l.change(step)
 	}
 	for _, t := range l.ahead.Tables() {

@@ -119,7 +119,7 @@ func (l *leader) plan() *placement.Plan {
 	for _, n := range l.ahead.Nodes() {
 		nodes = append(nodes, placement.Node{
 			ID: n.Id, Zone: n.Zone, Up: l.roll.heard.up(n.Id) && !n.GivenUp, Emptying: n.State != api.Node_ACTIVE, Gone: !current(n),
-			Full: l.roll.heard[n.Id].Disk.GetState() != api.Disk_OK,
+			Full: l.roll.heard[n.Id].Disk.GetState() != api.Disk_OK, Size: l.roll.heard[n.Id].size(),
 		})
 	}
 	var shards []placement.Shard
@@ -127,7 +127,7 @@ func (l *leader) plan() *placement.Plan {
 		leader, report := l.roll.heard.leader(s)
 		p := placement.Shard{
 			ID: s.Id, Group: uint64(s.Table)<<32 | uint64(s.Build), Replicas: s.WantedReplicas(),
-			Preferred: s.PreferredLeader, Leader: leader, Healthy: int(report.GetHealthyReplicas()),
+			Preferred: s.PreferredLeader, Leader: leader, Healthy: int(report.GetHealthyReplicas()), Load: int(s.Load),
 		}
 		for _, m := range s.Members {
 			if m.Leaving {

@@ -153,6 +153,21 @@ func (m Metrics) Since(before Metrics, counter string) (growth float64) {
 	return growth
 }
 
+// BusiestOverMedian compares the nodes by how much a counter has grown. It is 0 if that is not known.
+func (m Metrics) BusiestOverMedian(before Metrics, counter string) float64 {
+	var growths []float64
+	for i := range before {
+		if growth := m[i:i+1].Since(before[i:i+1], counter); growth > 0 {
+			growths = append(growths, growth)
+		}
+	}
+	if len(growths) == 0 {
+		return 0
+	}
+	slices.Sort(growths)
+	return growths[len(growths)-1] / growths[len(growths)/2]
+}
+
 // Scrape asks many nodes at once.
 func Scrape(web *http.Client, urls []string) Metrics {
 	all := make(Metrics, len(urls))

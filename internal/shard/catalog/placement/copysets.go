@@ -18,7 +18,7 @@ var trial = os.Getenv("LEDGERLINE_PLACEMENT")
 
 type copyset struct{ nodes []*node }
 
-// findCopysets joins the nodes that share most, and then the others in order.
+// findCopysets joins the nodes that share most, and then the others, like sizes together.
 func (p *Plan) findCopysets() {
 	type link struct {
 		shared int
@@ -47,6 +47,7 @@ func (p *Plan) findCopysets() {
 		l.a.copyset.join(l.b.copyset, perZone)
 	}
 	members = slices.DeleteFunc(members, func(n *node) bool { return n.copyset.whole() })
+	slices.SortStableFunc(members, func(a, b *node) int { return b.Size - a.Size })
 	for i, a := range members {
 		for _, b := range members[i+1:] {
 			if a.copyset.whole() {
@@ -153,7 +154,7 @@ func (p *Plan) gather(shards []*shard) (changes []Change) {
 			if !p.ready(o) || failed[search{o.from, o.to, s.group}] {
 				continue
 			}
-			if o.gain.shared > 0 && o.evenInGroup() && o.from.replicas > o.to.replicas {
+			if o.gain.shared > 0 && o.evenInGroup() && relief(o.from, o.to, o.from.replicas, o.to.replicas) >= 0 {
 				changes = append(changes, p.move(s, o.from, o.to))
 				break
 			}
@@ -207,7 +208,7 @@ func (s *shard) mayGather(from, to *node) bool {
 
 // evenInGroup reports whether a move leaves its group no less even.
 func (o offer) evenInGroup() bool {
-	return o.shard.group.replicas[o.from.index] > o.shard.group.replicas[o.to.index]
+	return o.shard.group.relief(o.from, o.to) >= 0
 }
 
 // exchange finds the best move in the other direction, such that the two gain together and keep their groups even.

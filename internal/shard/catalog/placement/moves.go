@@ -13,8 +13,6 @@ const (
 	repairsPerNode = 8
 	movesPerNode   = 4
 	copiesInAll    = 128
-	// handOversPerRound bounds the shards that pause for a new leader at once.
-	handOversPerRound = 32
 )
 
 // Change is one step for one shard. Each of its nodes may be zero, for none.
@@ -50,17 +48,7 @@ func (p *Plan) Changes() []Change {
 	if !slices.ContainsFunc(p.shards, func(s *shard) bool { return s.moving }) {
 		changes = append(changes, p.gather(p.shards)...)
 	}
-	limit := len(changes) + handOversPerRound
-	for _, g := range p.groups {
-		for !g.catalog && len(changes) < limit {
-			chain := p.levelLeaders(g)
-			if len(chain) == 0 {
-				break
-			}
-			changes = append(changes, chain...)
-		}
-	}
-	return changes
+	return append(changes, p.placeLeaders()...)
 }
 
 // repair adds a replica that is missing, or moves one off an emptying node. If
@@ -146,18 +134,16 @@ func (p *Plan) levelReplicas(g *group, worth func(g *group, from, to *node) bool
 		// Those that have no more than their share then wait too.
 		p.waiting = p.waiting || o.shard != nil
 		givers = slices.DeleteFunc(givers, func(n *node) bool {
-			return n == from || o.shard != nil && int(g.replicas[n.index]) <= p.fairShare(o.shard, n)
+			return n == from || o.shard != nil && g.replicas[n.index] <= p.fairShare(o.shard, n)
 		})
 	}
 	return changes
 }
 
-func (g *group) evensWithin(from, to *node) bool {
-	return g.replicas[from.index]-g.replicas[to.index] > 1
-}
+func (g *group) evensWithin(from, to *node) bool { return g.relief(from, to) > 0 }
 
 func (g *group) evensReplicas(from, to *node) bool {
-	return evens(g.replicas[from.index]-g.replicas[to.index], from.replicas-to.replicas)
+	return evens(g.relief(from, to), relief(from, to, from.replicas, to.replicas))
 }
 
 // bestOffer returns, of the moves from a node that even out a group, the one that gathers its shards most.
@@ -198,54 +184,6 @@ func (p *Plan) givers(compare func(a, b *node) int, gains func(from, to *node) b
 	return givers
 }
 
-// levelLeaders passes one leadership from a heavy node to a light one. The two
-// may share no shard, so it looks for a chain of nodes that each take one
-// shard and pass on another.
-func (p *Plan) levelLeaders(g *group) []Change {
-	gains := func(from, to *node) bool {
-		return evens(g.leaders[from.index]-g.leaders[to.index], from.leaders-to.leaders)
-	}
-	led := map[*node][]*shard{}
-	for _, s := range g.shards {
-		if s.steady {
-			led[s.preferred] = append(led[s.preferred], s)
-		}
-	}
-	for _, from := range p.givers(g.compareLeaders, gains) {
-		reached, through := reach(from, led)
-		to := slices.MinFunc(reached, g.compareLeaders)
-		if !gains(from, to) {
-			continue
-		}
-		var chain []Change
-		for to != from {
-			s := through[to]
-			giver := s.preferred
-			s.prefer(to)
-			chain = append(chain, Change{Shard: s.id, Preferred: to.ID})
-			to = giver
-		}
-		return chain
-	}
-	return nil
-}
-
-// reach returns the nodes that a leadership can be passed to, nearest first,
-// and for each the shard that it would take.
-func reach(from *node, led map[*node][]*shard) ([]*node, map[*node]*shard) {
-	reached, through := []*node{from}, map[*node]*shard{from: nil}
-	for i := 0; i < len(reached); i++ {
-		for _, s := range led[reached[i]] {
-			for _, n := range s.staying {
-				if _, seen := through[n]; !seen && n.open() {
-					reached, through[n] = append(reached, n), s
-				}
-			}
-		}
-	}
-	return reached, through
-}
-
 func (p *Plan) hasRoom(s *shard, to *node, perNode int) bool {
 	return s.unborn || p.copies < copiesInAll && to.copies < perNode && s.sender.copies < perNode
 }
@@ -271,13 +209,4 @@ func (p *Plan) move(s *shard, from, to *node) Change {
 		p.countCopy(s, to)
 	}
 	return c
-}
-
-// chooseLeader prefers the open member that leads least, if there is one.
-func (s *shard) chooseLeader() bool {
-	open := slices.DeleteFunc(slices.Clone(s.staying), func(n *node) bool { return !n.keeps(s) })
-	if len(open) > 0 {
-		s.prefer(slices.MinFunc(open, s.group.compareLeaders))
-	}
-	return len(open) > 0
 }

@@ -25,6 +25,12 @@ import (
 // Replicas is how many replicas a shard has, given as many nodes, unless it asks for more.
 const Replicas = 3
 
+// MaxSize is the size beyond which it is a node's one network loop that limits it.
+const MaxSize = 4
+
+// sizeUnit can be divided by every size.
+const sizeUnit = 12
+
 // The catalog's work grows with the cluster.
 const (
 	// catalogWeight is what one of its replicas counts for.
@@ -45,6 +51,8 @@ type Node struct {
 	Full bool
 	// Gone nodes are emptying, and can never hold a replica again.
 	Gone bool
+	// Size is from 1 to MaxSize, and a node's share of replicas and leaders is in proportion. Zero stands for the smallest of the others.
+	Size int
 }
 
 // Shard is where a shard is now, and how it is doing.
@@ -61,14 +69,18 @@ type Shard struct {
 	// Leader is the node that leads now, or zero.
 	Leader  api.NodeID
 	Healthy int
+	// Load is the work of leading it, in any unit. The leaders of a group that has none are spread by their number.
+	Load int
 }
 
 // Plan is a cluster as it will be after the changes made so far.
 type Plan struct {
-	nodes  []*node
-	open   []*node // up, and neither emptying nor reserved
-	zones  int     // among the open nodes
-	inZone []int   // the open nodes, by zone
+	nodes []*node
+	open  []*node // up, and neither emptying nor reserved
+	zones int     // among the open nodes
+	// The sum of the open nodes' sizes, in all and by zone.
+	size   int
+	inZone []int
 	shards []*shard
 	groups []*group
 	copies int // under way
@@ -82,7 +94,7 @@ type node struct {
 	// reserved nodes are to hold only the catalog.
 	reserved bool
 	// What it holds of all groups.
-	replicas, leaders int
+	replicas, leaders, load int
 	// copies counts the copies under way that it sends or receives.
 	copies int
 	// shared counts the shards that it has in common with each other node.
@@ -93,6 +105,9 @@ type node struct {
 
 func (n *node) open() bool { return n.Up && !n.Emptying && !n.reserved }
 
+// weigh says how heavy an amount of anything is for a node of this size.
+func (n *node) weigh(amount int) int { return amount * (sizeUnit / n.Size) }
+
 // evicts reports whether a node is to give up its replica of a shard.
 func (n *node) evicts(s *shard) bool { return n.Emptying || n.reserved && !s.group.catalog }
 
@@ -102,7 +117,7 @@ func (n *node) keeps(s *shard) bool { return n.Up && !n.evicts(s) }
 type shard struct {
 	id               api.ShardID
 	group            *group
-	wanted           int
+	wanted, load     int
 	staying, leaving []*node
 	preferred        *node
 	// sender is the leader, which a new replica is copied from.
@@ -118,9 +133,11 @@ type shard struct {
 
 type group struct {
 	catalog bool
-	shards  []*shard
+	// measured groups have some load.
+	measured bool
+	shards   []*shard
 	// By node index.
-	replicas, leaders []int32
+	replicas, leaders []int
 }
 
 // New starts a plan. The order of nodes and shards must not depend on chance.
@@ -142,6 +159,7 @@ func New(nodes []Node, shards []Shard) *Plan {
 		for _, n := range find(in.Staying) {
 			s.add(n)
 		}
+		s.load, s.group.measured = in.Load, s.group.measured || in.Load > 0
 		s.prefer(byID[in.Preferred])
 		s.leaving, s.sender, s.joining = find(in.Leaving), byID[in.Leader], len(in.Joining) > 0
 		if s.sender == nil {
@@ -158,7 +176,7 @@ func New(nodes []Node, shards []Shard) *Plan {
 	}
 	p.inZone = make([]int, len(p.nodes))
 	for _, n := range p.open {
-		p.inZone[n.zone]++
+		p.size, p.inZone[n.zone] = p.size+n.Size, p.inZone[n.zone]+n.Size
 	}
 	p.findCopysets()
 	return p
@@ -184,7 +202,12 @@ func (p *Plan) reserve(nodes []*node) {
 func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
 	byID := make(map[api.NodeID]*node, len(nodes))
 	zones, openZones := map[string]int{}, map[string]bool{}
+	smallest := MaxSize
+	for _, in := range nodes {
+		smallest = min(smallest, cmp.Or(in.Size, MaxSize))
+	}
 	for i, in := range nodes {
+		in.Size = cmp.Or(in.Size, smallest)
 		if _, ok := zones[in.Zone]; !ok {
 			zones[in.Zone] = len(zones)
 		}
@@ -201,7 +224,7 @@ func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
 }
 
 func (p *Plan) addGroup(catalog bool) *group {
-	g := &group{catalog: catalog, replicas: make([]int32, len(p.nodes)), leaders: make([]int32, len(p.nodes))}
+	g := &group{catalog: catalog, replicas: make([]int, len(p.nodes)), leaders: make([]int, len(p.nodes))}
 	p.groups = append(p.groups, g)
 	return g
 }
@@ -250,8 +273,8 @@ func (p *Plan) targetAmong(nodes []*node, s *shard, from *node) *node {
 	var best *node
 	var lowest [4]int
 	for _, n := range nodes {
-		held := int(s.group.replicas[n.index])
-		cost := [4]int{s.crowding(n, from), 0, held, n.replicas}
+		held := s.group.replicas[n.index]
+		cost := [4]int{s.crowding(n, from), 0, n.weigh(held), n.weigh(n.replicas)}
 		if n.Full {
 			if !s.unborn || from != nil {
 				continue // Only a new shard has to go somewhere.
@@ -275,9 +298,9 @@ func (p *Plan) targetAmong(nodes []*node, s *shard, from *node) *node {
 
 // fairShare is how many replicas of a shard's group a node will hold when all is even, rounded down.
 func (p *Plan) fairShare(s *shard, n *node) int {
-	shards, inZone := len(s.group.shards), p.inZone[n.zone]
+	shards, inZone := len(s.group.shards)*n.Size, p.inZone[n.zone]
 	least, most := s.wanted/p.zones, (s.wanted+p.zones-1)/p.zones
-	return min(max(shards*s.wanted/len(p.open), shards*least/inZone), shards*most/inZone)
+	return min(max(shards*s.wanted/p.size, shards*least/inZone), shards*most/inZone)
 }
 
 // breakTie orders two nodes that are equally light. A shard's first node is to lead it.
@@ -323,7 +346,7 @@ func (s *shard) remove(n *node) {
 }
 
 func (s *shard) count(n *node, by int) {
-	s.group.replicas[n.index] += int32(by)
+	s.group.replicas[n.index] += by
 	if s.group.catalog {
 		by *= catalogWeight
 	}
@@ -333,23 +356,30 @@ func (s *shard) count(n *node, by int) {
 func (s *shard) prefer(n *node) {
 	if old := s.preferred; old != nil {
 		s.group.leaders[old.index]--
-		old.leaders--
+		old.leaders, old.load = old.leaders-1, old.load-s.load
 	}
 	s.preferred = n
 	if n != nil {
 		s.group.leaders[n.index]++
-		n.leaders++
+		n.leaders, n.load = n.leaders+1, n.load+s.load
 	}
 }
 
 func (g *group) compareReplicas(a, b *node) int {
-	return cmp.Or(int(g.replicas[a.index]-g.replicas[b.index]), a.replicas-b.replicas)
+	return cmp.Or(a.weigh(g.replicas[a.index])-b.weigh(g.replicas[b.index]), a.weigh(a.replicas)-b.weigh(b.replicas))
 }
 
 func (g *group) compareLeaders(a, b *node) int {
-	return cmp.Or(int(g.leaders[a.index]-g.leaders[b.index]), a.leaders-b.leaders)
+	return cmp.Or(a.weigh(g.leaders[a.index])-b.weigh(g.leaders[b.index]), a.weigh(a.leaders)-b.weigh(b.leaders))
 }
 
-// evens reports whether passing one thing from a node to another makes them
-// more alike, given how many more the first has: of the group, and in all.
-func evens(inGroup int32, inAll int) bool { return inGroup > 1 || inGroup == 1 && inAll > 1 }
+// relief is by how much passing one thing between two nodes lessens the measure of unevenness, given how many each has.
+// The measure is the sum of n(n-1)/size. A node's first costs nothing, so that small tables do not all go to the largest nodes.
+func relief(from, to *node, has, otherHas int) int { return from.weigh(has-1) - to.weigh(otherHas) }
+
+// evens reports whether a move makes two nodes more alike, given its relief to the group and to all.
+func evens(inGroup, inAll int) bool { return inGroup > 0 || inGroup == 0 && inAll > 0 }
+
+func (g *group) relief(from, to *node) int {
+	return relief(from, to, g.replicas[from.index], g.replicas[to.index])
+}

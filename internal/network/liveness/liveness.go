@@ -21,12 +21,16 @@ const (
 	pauseAfter = Interval
 	// A peer that shares no shard with this node is sent heartbeats for this long after it asked.
 	wantedFor = 3 * time.Second
+	// suspectFor outlasts the elections that follow a node's death, and the longest pause between dials.
+	suspectFor = time.Second
 )
 
 // Peer is what is known of a node. The zero Peer is one that is not watched,
 // and is presumed alive.
 type Peer struct {
 	Watched bool
+	// Suspect means that it is not watched, and that a connection to it has lately broken or been refused.
+	Suspect bool
 	// Down means silent, disconnected, or deaf to this node.
 	Down     bool
 	Stopping bool
@@ -57,6 +61,7 @@ type Monitor struct {
 	run      uint64
 	silence  time.Duration
 	peers    []*watched // by node
+	suspects []suspect
 	lastTick time.Duration
 	sentAt   time.Duration
 	stopping bool
@@ -80,6 +85,11 @@ type watched struct {
 	heardAt     time.Duration
 	deafSince   time.Duration // 0 while it says that it hears this node
 	run         uint64
+}
+
+type suspect struct {
+	node  api.NodeID
+	until time.Duration
 }
 
 // New makes the monitor of a run.
@@ -109,6 +119,13 @@ func (m *Monitor) Tick(now time.Duration) {
 			m.events.Changed(p.node, Peer{})
 		}
 		return unwanted
+	})
+	m.suspects = slices.DeleteFunc(m.suspects, func(s suspect) bool {
+		_, watched := m.find(s.node)
+		if !watched && now >= s.until {
+			m.events.Changed(s.node, Peer{})
+		}
+		return watched || now >= s.until
 	})
 	for _, p := range m.peers {
 		if now-p.heardAt > m.silenceTimeout(p, now) {
@@ -161,11 +178,19 @@ func (m *Monitor) Heard(node api.NodeID, heartbeat *wire.PeerHeartbeat, now time
 	}
 }
 
-// Disconnected marks a node as down until its next heartbeat.
+// Disconnected marks a node as down until its next heartbeat. Most nodes send this one none, since they
+// share no shard with it. Such a node is only suspected for a while, so that calls to its shards try other replicas too.
 func (m *Monitor) Disconnected(node api.NodeID, now time.Duration) {
 	if i, ok := m.find(node); ok {
 		m.setDown(m.peers[i], true, now)
+		return
 	}
+	if i := slices.IndexFunc(m.suspects, func(s suspect) bool { return s.node == node }); i >= 0 {
+		m.suspects[i].until = now + suspectFor
+		return
+	}
+	m.suspects = append(m.suspects, suspect{node, now + suspectFor})
+	m.events.Changed(node, Peer{Suspect: true})
 }
 
 // CutOff reports whether this node has peers, and all are down.

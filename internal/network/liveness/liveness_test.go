@@ -92,3 +92,14 @@ func TestANodeThatCannotSyncFallsSilent(t *testing.T) {
 		t.Error("it still sends heartbeats")
 	}
 }
+
+func TestANodeThatIsNotWatchedIsSuspectedForAWhileAfterItsConnectionBreaks(t *testing.T) {
+	n := newNode()
+	n.Disconnected(4, n.now)
+	if n.live(suspectFor/2, nil); n.peers[4] != (Peer{Suspect: true}) {
+		t.Fatalf("at first it is %+v", n.peers[4])
+	}
+	if n.live(suspectFor, nil); n.peers[4] != (Peer{}) {
+		t.Errorf("later it is %+v", n.peers[4])
+	}
+}

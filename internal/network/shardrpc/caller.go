@@ -107,7 +107,7 @@ func (r *Caller) Receive(from api.NodeID, e *wire.Envelope) {
 	}
 }
 
-// HealthChanged says that a node has gone down, or come back.
+// HealthChanged says that a node has gone down, is suspected, or has come back.
 func (r *Caller) HealthChanged(node api.NodeID) { r.router.HealthChanged(node, r.lane.Now()) }
 
 // Tick retries and expires calls. The lane sets no timer for them, so that what they send shares the frames of its ticks.
@@ -164,6 +164,8 @@ func (c cluster) Health(node api.NodeID) router.Health {
 		return router.Down
 	case peer.Watched:
 		return router.Up
+	case peer.Suspect:
+		return router.Suspect
 	}
 	return router.Unwatched
 }

@@ -90,9 +90,9 @@ func (p *endpoint) Peer(node api.NodeID) liveness.Peer {
 func (p *endpoint) Missed(node api.NodeID) { p.host.Missed(node) }
 
 func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) {
-	changed := peer.Down != p.peers[node].Down
+	changed := peer.Down != p.peers[node].Down || peer.Suspect != p.peers[node].Suspect
 	p.peers[node] = peer
-	if !peer.Watched {
+	if !peer.Watched && !peer.Suspect {
 		delete(p.peers, node)
 	}
 	if changed {

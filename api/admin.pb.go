@@ -1534,14 +1534,16 @@ func (x *StatusReply) GetFormat() uint32 {
 }
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Leaders       uint32                 `protobuf:"varint,4,opt,name=leaders,proto3" json:"leaders,omitempty"`
-	Disk          *Disk                  `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
-	Traffic       *Traffic               `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	Damage        *Damage                `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Up       bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
+	Replicas uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leaders  uint32                 `protobuf:"varint,4,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	Disk     *Disk                  `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
+	Traffic  *Traffic               `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Damage   *Damage                `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The nodes that it reaches only by way of others.
+	Detours       []NodeID `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1623,13 @@ func (x *NodeStatus) GetTraffic() *Traffic {
 func (x *NodeStatus) GetDamage() *Damage {
 	if x != nil {
 		return x.Damage
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDetours() []NodeID {
+	if x != nil {
+		return x.Detours
 	}
 	return nil
 }
@@ -2182,7 +2191,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\x85\x02\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xab\x02\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -2191,7 +2200,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aleaders\x18\x04 \x01(\rR\aleaders\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x120\n" +
 	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
-	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\":\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12$\n" +
+	"\adetours\x18< \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\adetours\":\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +

@@ -602,6 +602,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Disk = m.Disk.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.Damage = m.Damage.CloneVT()
+	if rhs := m.Detours; rhs != nil {
+		tmpContainer := make([]NodeID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Detours = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1708,6 +1713,15 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	}
 	if !this.Damage.EqualVT(that.Damage) {
 		return false
+	}
+	if len(this.Detours) != len(that.Detours) {
+		return false
+	}
+	for i, vx := range this.Detours {
+		vy := that.Detours[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3337,6 +3351,28 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Detours) > 0 {
+		var pksize2 int
+		for _, num := range m.Detours {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Detours {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Damage != nil {
 		size, err := m.Damage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4451,6 +4487,13 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.Damage != nil {
 		l = m.Damage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Detours) > 0 {
+		l = 0
+		for _, e := range m.Detours {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8167,6 +8210,82 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType == 0 {
+				var v NodeID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= NodeID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Detours = append(m.Detours, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Detours) == 0 {
+					m.Detours = make([]NodeID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v NodeID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= NodeID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Detours = append(m.Detours, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Detours", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

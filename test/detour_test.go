@@ -1,8 +1,10 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -121,5 +123,30 @@ func (s *stage) expectRows(op *history.Op, want int) {
 	s.Helper()
 	if len(s.expect(op, "").Rows) != want {
 		s.Fatalf("%s %s gave %v, and not %d rows", op.Kind, op.Index, op.Rows, want)
+	}
+}
+
+// The nodes make a chain, so its ends have three between them, and no node has a link to a majority of the others.
+func TestAChainOfNodesServesAndSaysWhichLinksAreBroken(t *testing.T) {
+	sideBySide(t)
+	cfg := chaos.Config{Workload: workload.Config{Seed: 1, Shards: 12}, Nodes: 5, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output()}
+	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
+		defer lab.Network.Apply(func(from, to int) (bool, time.Duration) { return from > to+1 || to > from+1, 0 })()
+		if err := lab.MustServe(lab.All()); err != nil {
+			return err
+		}
+		if _, err := lab.AdminAt(0).GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n5"}}); !strings.Contains(fmt.Sprint(err), "is not lost") {
+			t.Errorf("giving up the far end gave %v", err)
+		}
+		return workload.Await(t.Context(), func(ctx context.Context) error {
+			status, _ := lab.AdminAt(0).Status(ctx, &api.StatusRequest{})
+			if problems := fmt.Sprint(status.GetProblems()); !strings.Contains(problems, "n1 - n3") {
+				return fmt.Errorf("status says %s", problems)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

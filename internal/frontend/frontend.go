@@ -62,6 +62,8 @@ type Host interface {
 	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
 	Reports() (reports []*wire.Report, replicas int)
 	GiveUp(*wire.Lost)
+	Missed(node api.NodeID)
+	Detoured(node api.NodeID) bool
 	Started() bool
 	Disk() *api.Disk
 }

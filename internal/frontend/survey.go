@@ -51,6 +51,25 @@ func (s *Server) inspect(ctx context.Context, cluster uint64, nodes []*api.Node)
 	})
 }
 
+// findAlive is inspect, but also finds the nodes that this one reaches only by a detour. They come without their reports.
+func (s *Server) findAlive(ctx context.Context, host Host, nodes []*api.Node) map[api.NodeID]catalog.Heard {
+	for _, node := range nodes {
+		host.Missed(node.Id)
+	}
+	searched, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	alive := s.inspect(ctx, host.View().Cluster, nodes)
+	for _, node := range nodes {
+		if _, answers := alive[node.Id]; answers {
+			continue
+		}
+		if <-searched.Done(); host.Detoured(node.Id) {
+			alive[node.Id] = catalog.Heard{}
+		}
+	}
+	return alive
+}
+
 // GiveUp tells the catalog's replicas, which may need that before they can do anything, and then the catalog.
 func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
 	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
@@ -60,14 +79,14 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	view := b.Host.View()
 	lost := &wire.Lost{Cluster: view.Cluster}
 	for _, name := range req.Nodes {
-		if err := a.addLost(ctx, lost, view, name); err != nil {
+		if err := a.addLost(ctx, b.Host, lost, view, name); err != nil {
 			return nil, err
 		}
 	}
 	if len(req.Nodes) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
 	}
-	if err := a.checkCatalogRemains(ctx, view, lost); err != nil {
+	if err := a.checkCatalogRemains(ctx, b.Host, view, lost); err != nil {
 		return nil, err
 	}
 	told := survey(ctx, a.Server, view.Nodes(), func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
@@ -80,7 +99,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 
 // checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The word cannot be taken back,
 // and this node may be the one that is cut off. Several such words could leave the catalog without a replica when the network heals.
-func (a admin) checkCatalogRemains(ctx context.Context, view *topology.View, lost *wire.Lost) error {
+func (a admin) checkCatalogRemains(ctx context.Context, host Host, view *topology.View, lost *wire.Lost) error {
 	var voters []*api.Node
 	s := view.Shard(api.CatalogShard)
 	for _, m := range s.GetMembers() {
@@ -88,7 +107,7 @@ func (a admin) checkCatalogRemains(ctx context.Context, view *topology.View, los
 			voters = append(voters, view.Node(m.Node))
 		}
 	}
-	alive := a.inspect(ctx, view.Cluster, voters)
+	alive := a.findAlive(ctx, host, voters)
 	if len(alive) > len(voters)/2 {
 		return nil
 	}
@@ -106,12 +125,12 @@ func (a admin) checkCatalogRemains(ctx context.Context, view *topology.View, los
 }
 
 // addLost adds every store that has had a name and does not answer. Of one that does, it adds the damaged replicas that cannot rejoin.
-func (a admin) addLost(ctx context.Context, lost *wire.Lost, view *topology.View, name string) error {
+func (a admin) addLost(ctx context.Context, host Host, lost *wire.Lost, view *topology.View, name string) error {
 	named := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return n.Name != name })
 	if len(named) == 0 {
 		return api.Errorf(api.Error_NOT_FOUND, "there is no node %q; status lists them", name)
 	}
-	before, alive := len(lost.Nodes)+len(lost.Replicas), a.inspect(ctx, view.Cluster, named)
+	before, alive := len(lost.Nodes)+len(lost.Replicas), a.findAlive(ctx, host, named)
 	for _, node := range named {
 		heard, answers := alive[node.Id]
 		if !answers {

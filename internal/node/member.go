@@ -108,7 +108,7 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 			return agent.New(env, agent.Config{
 				Node: self.Node, Run: self.Run, Save: n.saveView, Traffic: requests.Traffic, Expelled: func() { end(errReplaced) },
 				Answered: n.catalogAnswers.Store, TooOld: end, Disk: n.diskSpace.Disk,
-				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes, Damage: h.Damage,
+				MemoryBytes: int(n.MemoryBytes), Lanes: n.Lanes, Damage: h.Damage, Detours: h.Detours,
 			})
 		},
 	})

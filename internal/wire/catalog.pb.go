@@ -520,7 +520,8 @@ type Heartbeat struct {
 	Disk        *api.Disk    `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
 	Damage      *api.Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	// Its wall clock, in milliseconds since 1970.
-	WallMs        int64 `protobuf:"varint,60,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	WallMs        int64        `protobuf:"varint,60,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Detours       []api.NodeID `protobuf:"varint,61,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +673,13 @@ func (x *Heartbeat) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDetours() []api.NodeID {
+	if x != nil {
+		return x.Detours
+	}
+	return nil
 }
 
 // CatalogChange is the catalog's one command. Its leader has made every decision.
@@ -1084,7 +1092,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\breplicas\"A\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xc9\x04\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xef\x04\n" +
 	"\tHeartbeat\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x10\n" +
@@ -1104,7 +1112,9 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	" \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12\x17\n" +
-	"\awall_ms\x18< \x01(\x03R\x06wallMs\"\xdd\x01\n" +
+	"\awall_ms\x18< \x01(\x03R\x06wallMs\x12$\n" +
+	"\adetours\x18= \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\adetours\"\xdd\x01\n" +
 	"\rCatalogChange\x12*\n" +
 	"\x05delta\x18\x01 \x01(\v2\x14.ledgerline.v1.DeltaR\x05delta\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x129\n" +

@@ -336,6 +336,11 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 			r.Damage = proto.Clone(rhs).(*api.Damage)
 		}
 	}
+	if rhs := m.Detours; rhs != nil {
+		tmpContainer := make([]api.NodeID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Detours = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -989,6 +994,15 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	}
 	if this.WallMs != that.WallMs {
 		return false
+	}
+	if len(this.Detours) != len(that.Detours) {
+		return false
+	}
+	for i, vx := range this.Detours {
+		vy := that.Detours[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1811,6 +1825,28 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Detours) > 0 {
+		var pksize2 int
+		for _, num := range m.Detours {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Detours {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.WallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
 		i--
@@ -1938,22 +1974,22 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4a
 	}
 	if len(m.Ended) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Ended {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Ended {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -2709,6 +2745,13 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.WallMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallMs))
+	}
+	if len(m.Detours) > 0 {
+		l = 0
+		for _, e := range m.Detours {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4580,6 +4623,82 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 61:
+			if wireType == 0 {
+				var v api.NodeID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.NodeID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Detours = append(m.Detours, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Detours) == 0 {
+					m.Detours = make([]api.NodeID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.NodeID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.NodeID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Detours = append(m.Detours, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Detours", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -105,6 +105,7 @@ func (s scrape) host(h host.Stats) {
 		sick = 1
 	}
 	s.gauge("sick", "1 while this node hands its leaderships over, for being far slower than its peers.", sick, nil)
+	s.gauge("detours", "Nodes that this one reaches only by way of others.", float64(h.Detours), nil)
 	s.gauge("replicas_damaged", "Replicas that have yet to get back what they lost.", float64(h.Damaged), nil)
 	s.counter("replicas_discarded", "Replicas that gave up their state, to be rebuilt from the others.", h.Rebuilds)
 	s.counter("requests_shed", "Requests refused because a lane or the log was behind.", h.Refused)

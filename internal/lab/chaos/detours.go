@@ -24,6 +24,12 @@ func (lab *Lab) CutBetween(node, other int) (lift func()) {
 	return lab.Network.Apply(rule)
 }
 
+// forbidDetours is for a trap that needs a node parted from some others, and not from all. It does nothing without failpoints.
+func (n *nemesis) forbidDetours(node int) (allow func()) {
+	n.Arm("detour skip", node)
+	return func() { n.Disarm(node) }
+}
+
 // cutClients may stop one way only, so that requests take effect unanswered, or arrive long after they were given up.
 func (n *nemesis) cutClients() (string, func()) {
 	n.hold += 2 * time.Second

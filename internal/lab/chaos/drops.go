@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
-func dropsNames(f fault) bool { return f.name == "drop-cut-off" }
+func dropsNames(f fault) bool { return f.name == "drop-cut-off" || f.name == "broken-links" }
 
 // dropCutOff drops a table or an index just after one of its shards has been cut
 // off from the catalog, and creates it again as soon as the drop is acknowledged.

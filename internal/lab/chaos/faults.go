@@ -45,6 +45,7 @@ var faults = []fault{
 	{"mixed-ages", 2, (*nemesis).mixedAges},
 	{"depose-under-lease", 4, (*nemesis).deposeUnderLease},
 	{"failpoint-clocks", 3, (*nemesis).upsetClocks},
+	{"broken-links", 2, (*nemesis).brokenLinks},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
@@ -52,7 +53,7 @@ var faults = []fault{
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
-	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state",
+	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour",
 }
 
 func (n *nemesis) leader() int {
@@ -141,10 +142,14 @@ func (n *nemesis) oneWay() (string, func()) {
 func (n *nemesis) cutLeader() (string, func()) {
 	shard, nodes := n.shard(api.Shard_BASE, api.Shard_INDEX)
 	leader, followers := nodes[0], nodes[1:]
-	return fmt.Sprintf("cut %s, which leads shard %d, off from its followers %s", name(leader), shard, names(followers...)),
-		n.cut(func(from, to int) bool {
-			return (from == leader && slices.Contains(followers, to)) || (to == leader && slices.Contains(followers, from))
-		}, leader)
+	allow := n.forbidDetours(leader)
+	lift := n.cut(func(from, to int) bool {
+		return (from == leader && slices.Contains(followers, to)) || (to == leader && slices.Contains(followers, from))
+	}, leader)
+	return fmt.Sprintf("cut %s, which leads shard %d, off from its followers %s", name(leader), shard, names(followers...)), func() {
+		lift()
+		allow()
+	}
 }
 
 // cutLinks makes a network in which two nodes may each reach a third, but not each other.

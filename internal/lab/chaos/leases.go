@@ -69,7 +69,7 @@ func (n *nemesis) deposeUnderLease() (string, func()) {
 		return "", nil
 	}
 	leader, spared, needed := nodes[0], nodes[1:1+len(nodes)/2], nodes[1+len(nodes)/2:]
-	undos := []func(){target.Pester(leader), n.setClocks(failpoint.ClockFault{Drift: maxDrift}, nodes[1:]...)}
+	undos := []func(){n.forbidDetours(leader), target.Pester(leader), n.setClocks(failpoint.ClockFault{Drift: maxDrift}, nodes[1:]...)}
 
 	// These will have promised nothing by the time that the others lose the leader.
 	for _, i := range spared {

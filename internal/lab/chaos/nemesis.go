@@ -26,6 +26,8 @@ type nemesis struct {
 	plan, aim *rand.Rand
 	// hold is how long the present round's faults will overlap, at least.
 	hold time.Duration
+	// undos end the faults that are in force.
+	undos []func()
 	// damaged is when a disk was last lost or set back, until the cluster is whole
 	// again. Three replicas are promised to survive only one such disk at a time.
 	damaged time.Time
@@ -93,7 +95,6 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 		if n.whole(ctx) == nil && time.Since(n.damaged) > 5*time.Second {
 			n.damaged, n.emptied, n.rebooted = time.Time{}, "", false
 		}
-		var undos []func()
 		n.hold = time.Duration(300+n.plan.IntN(3500)) * time.Millisecond
 		for range 1 + n.plan.IntN(3) {
 			if len(deck) == 0 {
@@ -105,21 +106,22 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 			if did, undo := f.begin(n); did != "" {
 				count++
 				n.Say("fault %s: %s", f.name, did)
-				undos = append(undos, func() { undo(); n.Say("  end of %s", f.name) })
+				n.undos = append(n.undos, func() { undo(); n.Say("  end of %s", f.name) })
 			}
 			n.pause(ctx, 0, 700)
 		}
 		workload.Sleep(ctx, n.hold)
-		for _, i := range n.aim.Perm(len(undos)) {
-			undos[i]()
-			workload.Sleep(ctx, time.Duration(n.aim.IntN(400))*time.Millisecond)
-		}
-		n.endRound()
+		n.endRound(ctx)
 	}
 	return count
 }
 
-func (n *nemesis) endRound() {
+func (n *nemesis) endRound(ctx context.Context) {
+	for _, i := range n.aim.Perm(len(n.undos)) {
+		n.undos[i]()
+		workload.Sleep(ctx, time.Duration(n.aim.IntN(400))*time.Millisecond)
+	}
+	n.undos = nil
 	n.Heal()
 	n.giveUpOnEmptied()
 	n.chores.Wait()

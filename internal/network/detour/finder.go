@@ -27,6 +27,8 @@ const (
 	// A detour and the link that it stands for are both probed this often. It is given up after three probes are lost.
 	probeInterval = 200 * time.Millisecond
 	lostAfter     = 3 * probeInterval
+	// A node that returns may be heard by a detour a moment before it is heard directly. That is no broken link.
+	lastingAfter = 2 * time.Second
 	// A node is forgotten once it has been neither missed nor sent anything for this long.
 	forgetAfter = 10 * time.Second
 )
@@ -48,8 +50,8 @@ type Finder struct {
 // sought is a node that was missed, and has not answered directly since.
 type sought struct {
 	wantedAt, dueAt time.Duration
-	// answeredAt is when its route last brought an answer.
-	answeredAt time.Duration
+	// Its route was found at foundAt, and last brought an answer at answeredAt.
+	foundAt, answeredAt time.Duration
 	// searches counts those since it last had a route.
 	searches int
 	// broken says that a direct probe has gone unanswered.
@@ -120,6 +122,7 @@ func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
 	f.probe(direct)
 	if r != nil {
 		f.probe(r.path)
+		r.lasting.Store(now-s.foundAt >= lastingAfter)
 		s.dueAt = now + probeInterval
 		return
 	}
@@ -153,7 +156,7 @@ func (f *Finder) answered(node api.NodeID, by *route, now time.Duration) {
 	case len(by.path) == 2:
 		f.forget(node)
 	case present == nil || len(by.path) < len(present.path):
-		s.answeredAt, s.dueAt = now, min(s.dueAt, now+probeInterval)
+		s.foundAt, s.answeredAt, s.dueAt = now, now, min(s.dueAt, now+probeInterval)
 		f.setRoute(node, by)
 	case slices.Equal(by.path, present.path) && by.store == present.store:
 		s.answeredAt = now

@@ -41,7 +41,8 @@ type Links struct {
 type route struct {
 	path  []api.NodeID
 	store uint64
-	used  atomic.Bool
+	// used is cleared at each tick. Lasting is set once the link has been broken for a while.
+	used, lasting atomic.Bool
 }
 
 // NewLinks takes the function that sends a frame straight to a node.
@@ -65,6 +66,19 @@ func (l *Links) Detoured(node api.NodeID) bool { return l.route(node) != nil }
 
 // AnyDetoured reports whether some node is.
 func (l *Links) AnyDetoured() bool { return l.routes.Load() != nil }
+
+// Lasting returns, in order, the nodes that have needed a detour for long enough to tell an operator.
+func (l *Links) Lasting() (nodes []api.NodeID) {
+	if routes := l.routes.Load(); routes != nil {
+		for node, r := range *routes {
+			if r.lasting.Load() {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
 
 // Missed says that a node is wanted and does not answer. A false alarm costs one probe.
 func (l *Links) Missed(node api.NodeID) { l.note(node, nil) }

@@ -164,7 +164,7 @@ func (c *control) detourChanged(node api.NodeID, path []api.NodeID) {
 		c.Log().Info("a detour is no longer used", "node", node)
 		return
 	}
-	c.Log().Warn("a node can be reached only by way of others", "node", node, "path", path)
+	c.Log().Info("a node is reached by way of others", "node", node, "path", path)
 	for _, p := range c.host.endpoints {
 		p.lane.Post(func() { p.caller.HealthChanged(node) })
 	}

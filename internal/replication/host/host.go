@@ -239,6 +239,9 @@ func (h *Host) Missed(node api.NodeID) { h.links.Missed(node) }
 // Detoured reports whether the host reaches a node, but only by way of others.
 func (h *Host) Detoured(node api.NodeID) bool { return h.links.Detoured(node) }
 
+// Detours returns the nodes to which this one's links have been broken for a while, and that it reaches all the same.
+func (h *Host) Detours() []api.NodeID { return h.links.Lasting() }
+
 // Met says that a node which the view does not list can be reached.
 func (h *Host) Met(node api.NodeID) { h.control.lane.Post(func() { h.control.agent.Met(node) }) }
 
@@ -324,6 +327,8 @@ type Stats struct {
 	LaneDelay time.Duration
 	// Sick says that the node leads nothing that another could, for being slow.
 	Sick bool
+	// Detours counts the nodes that it reaches only by way of others.
+	Detours int
 }
 
 // Stats returns the counts so far.
@@ -334,7 +339,7 @@ func (h *Host) Stats() Stats {
 		SnapshotsSent: c.SnapshotsSent.Load(), SnapshotsInstalled: c.SnapshotsInstalled.Load(),
 		Fetches: c.Fetches.Load(), Refused: h.refused.Load(), Dropped: h.dropped.Load(),
 		Rebuilds: c.Rebuilds.Load(), CheckedBytes: c.Checks.CheckedBytes.Load(), Differences: c.Checks.Differences.Load(),
-		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(), BaseReads: c.BaseReads.Load(), Sick: h.sick.Load(),
+		Damage: c.Damage.Load(), LeasedReads: c.LeasedReads.Load(), BaseReads: c.BaseReads.Load(), Sick: h.sick.Load(), Detours: len(h.Detours()),
 	}
 	for _, w := range h.workers {
 		stats.Damaged += w.status.Load().damaged

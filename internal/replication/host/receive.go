@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -89,7 +90,7 @@ func (h *Host) Receive(from api.NodeID, data []byte) error {
 
 func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 	switch lane := h.control.lane; {
-	case !h.links.Receive(from, d):
+	case failpoint.Skip("detour"), !h.links.Receive(from, d):
 	case d.Kind == wire.Detour_FRAME:
 		return h.Receive(d.Path[0], d.Frame)
 	case lane.Backlog() <= maxBacklog:

@@ -23,7 +23,7 @@ func problems(view *topology.View, status *api.StatusReply, emptied []api.NodeID
 	if !status.CatalogUp {
 		all = append(all, "The catalog is not answering. Reads and writes go on, but tables cannot change and nothing is repaired until most of its nodes are back.")
 	}
-	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status, emptied), diskProblems(status), nodeProblems(status), damageProblems(status), indexProblems(status))
+	return slices.Concat(all, consistencyProblems(view, status), shardProblems(view, status, emptied), diskProblems(status), nodeProblems(status), damageProblems(status), linkProblems(view, status), indexProblems(status))
 }
 
 func shardProblems(view *topology.View, status *api.StatusReply, emptied []api.NodeID) (all []string) {
@@ -140,6 +140,17 @@ func nodeProblems(status *api.StatusReply) (all []string) {
 	all = note(all, "Down for long: %s. Replicas are being rebuilt elsewhere, if there are nodes to take them.", "node", away)
 	all = note(all, "Down, with all replicas rebuilt elsewhere: %s. Drain a node that is not coming back.", "node", gone)
 	return note(all, "Rebuilding the replicas that were on the lost disk of %s.", "node", replaced)
+}
+
+func linkProblems(view *topology.View, status *api.StatusReply) []string {
+	var links []string
+	for _, n := range status.Nodes {
+		for _, other := range addNames(nil, view, n.Detours) {
+			links = append(links, min(n.Node.Name, other)+" - "+max(n.Node.Name, other))
+		}
+	}
+	slices.Sort(links)
+	return note(nil, "Broken: %s. What would go there is going by way of other nodes, and takes longer. Mend the network.", "link", slices.Compact(links))
 }
 
 func indexProblems(status *api.StatusReply) (all []string) {

@@ -30,6 +30,7 @@ type Heard struct {
 	Traffic *api.Traffic
 	Disk    *api.Disk
 	Damage  *api.Damage
+	Detours []api.NodeID
 	// MemoryBytes is 0 if the node does not say how large it is.
 	MemoryBytes, Lanes int
 }
@@ -174,6 +175,7 @@ func (r *roll) hear(heartbeat *wire.Heartbeat) (fresh, resend bool) {
 	c.saved, c.origin = heartbeat.SavedVersion, time.UnixMilli(heartbeat.WallMs).Add(-c.at)
 
 	h := Heard{Replicas: int(heartbeat.Replicas), Traffic: heartbeat.Traffic, Damage: heartbeat.Damage, Disk: heartbeat.Disk, MemoryBytes: int(heartbeat.MemoryBytes), Lanes: int(heartbeat.Lanes)}
+	h.Detours = heartbeat.Detours
 	if !heartbeat.Whole {
 		h.Reports = r.heard[heartbeat.Node].Reports
 	}

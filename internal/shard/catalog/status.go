@@ -38,7 +38,7 @@ func (c census) status(view *topology.View, catalogUp bool, emptied ...api.NodeI
 		replicas := max(held[n.Id], c[n.Id].Replicas)
 		status.Nodes = append(status.Nodes, &api.NodeStatus{
 			Node: n, Up: c.up(n.Id), Replicas: uint32(replicas), Leaders: leaders[n.Id], Traffic: c[n.Id].Traffic,
-			Damage: c[n.Id].Damage, Disk: c[n.Id].Disk,
+			Damage: c[n.Id].Damage, Disk: c[n.Id].Disk, Detours: c[n.Id].Detours,
 		})
 	}
 	for _, t := range view.Tables() {

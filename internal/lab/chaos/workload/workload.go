@@ -128,6 +128,9 @@ func (w *Workload) Admin() *client.Client { return w.clients[0] }
 // Through returns a store that sends every call to one node.
 func (w *Workload) Through(node int) Store { return w.nodes[node] }
 
+// AdminAt returns a client that asks one node.
+func (w *Workload) AdminAt(node int) api.AdminClient { return api.NewAdminClient(w.nodes[node]) }
+
 // Caller returns a patient client that records into this workload's history.
 func (w *Workload) Caller(name string) *Caller {
 	return &Caller{Name: fmt.Sprintf("c%d.%s", w.Part, name), Store: w.Admin(), Timeout: 30 * time.Second, Now: w.now, Record: w.recorder.Op}

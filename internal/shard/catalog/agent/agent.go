@@ -46,6 +46,8 @@ type Config struct {
 	Traffic func() *api.Traffic
 	// Damage, if set, says what the node has found wrong with its disk.
 	Damage func() *api.Damage
+	// Detours, if set, says which nodes it reaches only by way of others.
+	Detours func() []api.NodeID
 	// TooOld is told if the cluster is at a data format that the node does not know. It must stop the node.
 	TooOld func(error)
 	// Expelled, if set, is called once if the cluster has no use for this store: the catalog has
@@ -183,6 +185,9 @@ func (a *agent) heartbeat() {
 	}
 	if a.Damage != nil {
 		heartbeat.Damage = a.Damage()
+	}
+	if a.Detours != nil {
+		heartbeat.Detours = a.Detours()
 	}
 	if a.Disk != nil {
 		heartbeat.Disk = a.Disk()

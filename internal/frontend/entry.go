@@ -72,6 +72,7 @@ func (s *Server) interceptClients(ctx context.Context, conn *ingress.Conn) (cont
 func (s *Server) enter(ctx context.Context, conn *ingress.Conn, right api.Grant_Right) (context.Context, error) {
 	b, _, err := s.authorize(ctx, auth.AllTables, right)
 	if err != nil {
+		s.isStranger(conn) // Without TLS the caller is not at fault, and keeps its connection.
 		return nil, err
 	}
 	account, full := s.admit(ctx, b, conn)

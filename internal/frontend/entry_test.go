@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
 
 func TestANodeThatIsStartingDoesNotDenyAnEarlierTry(t *testing.T) {
@@ -50,4 +52,19 @@ func TestAWriteThatIsCutShortDoesNotDenyAnEarlierTry(t *testing.T) {
 	check() // while the node is starting
 	s.Attach(Backend{Host: &heldHost{}})
 	check()
+}
+
+func TestACallerThatANodeRefusedWhileStartingIsServedOnceItHasStarted(t *testing.T) {
+	s, conn := startServer(t)
+	ask := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), ingress.StrangerTimeout/2)
+		defer cancel()
+		_, err := api.NewAdminClient(conn).GiveUp(ctx, &api.GiveUpRequest{})
+		return err
+	}
+	for range 100 {
+		wantCode(t, ask(), api.Error_UNAVAILABLE)
+	}
+	s.Attach(Backend{Host: &heldHost{}})
+	wantCode(t, ask(), api.Error_INVALID)
 }

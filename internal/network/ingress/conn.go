@@ -28,6 +28,8 @@ type Conn struct {
 	account quota.Account
 	// resumeAt, unless nil, is when Read may go on.
 	resumeAt atomic.Pointer[time.Time]
+	// read counts what Read has taken from a stranger.
+	read int
 	// endTurn, unless nil, ends the stranger's turn.
 	endTurn atomic.Pointer[func()]
 
@@ -132,8 +134,9 @@ func (c *Conn) Read(into []byte) (int, error) {
 		return c.Conn.Read(into)
 	}
 	c.yield()
-	// Half is left for Spend, so that such a caller is not cut off for its first few calls.
-	room := c.weigh(0) - StrangerBytes/2
+	// Half is left for Spend, so that such a caller is not cut off for its first few calls. What it has
+	// spent must not stop the reading: its next call may be the one that is admitted, as at a node that was starting.
+	room := StrangerBytes/2 - c.read
 	if room <= 0 {
 		select {
 		case <-c.known:
@@ -142,7 +145,8 @@ func (c *Conn) Read(into []byte) (int, error) {
 		return c.Conn.Read(into)
 	}
 	n, err := c.Conn.Read(into[:min(len(into), room)])
-	c.weigh(n)
+	c.read += n
+	c.Spend(n)
 	if n > 0 && c.listener.registry.limits.Handshakes {
 		c.awaitTurn()
 	}

@@ -87,6 +87,21 @@ func TestAStrangerIsReadSoFarAndKeptSoLong(t *testing.T) {
 	}
 }
 
+func TestAStrangerWhoseCallsAreRefusedIsReadUntilItIsHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, caller := connect(NewRegistry(Limits{Admitted: 8, Strangers: 64}).Listen(&pipes{}), 1)
+		go func() { _, _ = caller.Write(make([]byte, 100)) }()
+		began := time.Now()
+		for open(c) {
+			_, _ = c.Read(make([]byte, 1))
+			c.Spend(StrangerBytes / 16)
+		}
+		if took := time.Since(began); took > 0 {
+			t.Errorf("it was left unread for %v", took)
+		}
+	})
+}
+
 func TestAnAccountHasItsShareOfConnectionsWhileItIsValid(t *testing.T) {
 	r := NewRegistry(Limits{Admitted: 16, Strangers: 64})
 	l, valid := r.Listen(&pipes{}), true

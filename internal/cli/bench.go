@@ -78,11 +78,11 @@ func capacityCommand() *cobra.Command {
 
 func failoverCommand() *cobra.Command {
 	var f bench.Failure
-	s := newScenario("failover", "Kill, then freeze, the busiest node at 60% of the capacity, and bring it back")
+	s := newScenario("failover", "Kill, freeze and stop the busiest node at 60% of the capacity, and bring it back")
 	s.options.Duration = 40 * time.Second
 	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Failover(ctx, f) })
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.Faults, "faults", []string{"kill", "freeze"}, "one run for each")
+	flags.StringSliceVar(&f.Faults, "faults", []string{"kill", "freeze", "stop"}, "one run for each; stop is by SIGTERM")
 	flags.StringSliceVar(&f.Lost, "lost", nil, "with --addr: the names of the nodes that you will take away yourself")
 	flags.DurationVar(&f.At, "fault-at", 10*time.Second, "when the fault comes, from the start of the measured time")
 	flags.DurationVar(&f.Away, "away", 15*time.Second, "when the node returns, from the fault; 0 leaves the return unmeasured")

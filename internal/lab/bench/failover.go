@@ -28,7 +28,7 @@ var tokenHolders = traffic.Mix{report.Create: 1, report.Close: 1, report.TokenLi
 
 // Failure describes the scenario failover.
 type Failure struct {
-	// Faults are "kill" and "freeze", one run for each. They need a cluster of our own.
+	// Faults are "kill", "freeze" and "stop" (by SIGTERM), one run for each. They need a cluster of our own.
 	Faults []string
 	// Lost names the nodes that somebody else takes from a cluster of theirs.
 	Lost []string
@@ -60,8 +60,8 @@ func (c *Cluster) Failover(ctx context.Context, f Failure) (*report.Result, erro
 	}
 	var runs []*report.Result
 	for _, fault := range f.Faults {
-		if fault != "kill" && fault != "freeze" {
-			return nil, fmt.Errorf("the faults are kill and freeze, not %q", fault)
+		if !slices.Contains([]string{"kill", "freeze", "stop"}, fault) {
+			return nil, fmt.Errorf("the faults are kill, freeze and stop, not %q", fault)
 		}
 		run, err := c.failOnce(ctx, f, fault, rate)
 		if err != nil {
@@ -100,6 +100,8 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 			c.local.Kill(victim)
 		case "freeze":
 			c.local.Freeze(victim)
+		case "stop":
+			c.local.Terminate(victim)
 		}
 		sleepUntil(ctx, at.Add(aftermath*time.Second))
 		took := time.Since(since).Seconds()
@@ -135,7 +137,7 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 
 func (c *Cluster) bringBack(fault string, victim int) error {
 	switch fault {
-	case "kill":
+	case "kill", "stop":
 		return c.local.Restart(victim)
 	case "freeze":
 		c.local.Thaw(victim)
@@ -173,6 +175,8 @@ func failoverFigures(r *report.Result) {
 		slow = max(slow, percent(w.Over(250*time.Millisecond), w.Count))
 	}
 	r.Note("failed_or_over_250ms_percent", slow)
+	r.Note("slowest_lookup_ms", next.Waits(report.Lookups...).Max)
+	r.Note("slowest_write_ms", next.Waits(report.Writes...).Max)
 
 	// The last seconds before the fault are left out, since the nodes are questioned in them.
 	calm := r.Series.Cut(0, r.EventAt-inSeconds(notice))

@@ -30,6 +30,8 @@ const (
 	Commit_CREATE  Commit_Op = 1
 	Commit_REPLACE Commit_Op = 2
 	Commit_DELETE  Commit_Op = 3
+	// The record is a patch to the one that was last stored whole.
+	Commit_PATCH Commit_Op = 4
 )
 
 // Enum value maps for Commit_Op.
@@ -39,12 +41,14 @@ var (
 		1: "CREATE",
 		2: "REPLACE",
 		3: "DELETE",
+		4: "PATCH",
 	}
 	Commit_Op_value = map[string]int32{
 		"ABORT":   0,
 		"CREATE":  1,
 		"REPLACE": 2,
 		"DELETE":  3,
+		"PATCH":   4,
 	}
 )
 
@@ -179,7 +183,15 @@ type Commit struct {
 	// The leader's timeline. It is left out once a commit has begun that.
 	Timeline uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// No change up to here is hidden any more.
-	Revealed      api.LSN `protobuf:"varint,13,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	Revealed api.LSN `protobuf:"varint,13,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	// The record had a patch until now.
+	HadPatch bool `protobuf:"varint,18,opt,name=had_patch,json=hadPatch,proto3" json:"had_patch,omitempty"`
+	// How to get back to the version that this commit replaces, if a retry may want that.
+	Undo *Undo `protobuf:"bytes,19,opt,name=undo,proto3" json:"undo,omitempty"`
+	// These are as in Stored.
+	Patchable     bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
+	ResentBytes   uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	UndoBytes     uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,19 +324,124 @@ func (x *Commit) GetRevealed() api.LSN {
 	return 0
 }
 
+func (x *Commit) GetHadPatch() bool {
+	if x != nil {
+		return x.HadPatch
+	}
+	return false
+}
+
+func (x *Commit) GetUndo() *Undo {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+func (x *Commit) GetPatchable() bool {
+	if x != nil {
+		return x.Patchable
+	}
+	return false
+}
+
+func (x *Commit) GetResentBytes() uint32 {
+	if x != nil {
+		return x.ResentBytes
+	}
+	return 0
+}
+
+func (x *Commit) GetUndoBytes() uint32 {
+	if x != nil {
+		return x.UndoBytes
+	}
+	return 0
+}
+
+// Undo leads back to one version of a record.
+type Undo struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The record itself, or if there is none, the patch from the next version.
+	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Patch         []byte `protobuf:"bytes,3,opt,name=patch,proto3" json:"patch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undo) Reset() {
+	*x = Undo{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undo) ProtoMessage() {}
+
+func (x *Undo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undo.ProtoReflect.Descriptor instead.
+func (*Undo) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Undo) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Undo) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Undo) GetPatch() []byte {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
 // Stored is a record as a base shard keeps it.
 type Stored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	Widths        []*Width               `protobuf:"bytes,3,rep,name=widths,proto3" json:"widths,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Record  []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Widths  []*Width               `protobuf:"bytes,3,rep,name=widths,proto3" json:"widths,omitempty"`
+	// The record is so large that it may have a patch, which is a Stored too, and then has the fields that count.
+	Patchable bool `protobuf:"varint,4,opt,name=patchable,proto3" json:"patchable,omitempty"`
+	// How many bytes of patches have repeated earlier ones since the record was stored whole.
+	ResentBytes uint32 `protobuf:"varint,5,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	// A write must leave an Undo, unless the epochs below this number have all expired.
+	UndoBeforeEpoch uint64 `protobuf:"varint,6,opt,name=undo_before_epoch,json=undoBeforeEpoch,proto3" json:"undo_before_epoch,omitempty"`
+	// What the Undos have cost since the last that had the whole record.
+	UndoBytes     uint32 `protobuf:"varint,7,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +453,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +466,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stored) GetVersion() api.LSN {
@@ -373,6 +490,34 @@ func (x *Stored) GetWidths() []*Width {
 	return nil
 }
 
+func (x *Stored) GetPatchable() bool {
+	if x != nil {
+		return x.Patchable
+	}
+	return false
+}
+
+func (x *Stored) GetResentBytes() uint32 {
+	if x != nil {
+		return x.ResentBytes
+	}
+	return 0
+}
+
+func (x *Stored) GetUndoBeforeEpoch() uint64 {
+	if x != nil {
+		return x.UndoBeforeEpoch
+	}
+	return 0
+}
+
+func (x *Stored) GetUndoBytes() uint32 {
+	if x != nil {
+		return x.UndoBytes
+	}
+	return 0
+}
+
 // Width is the spread that a record's entry was written under, where that is
 // not the one frozen in the build.
 type Width struct {
@@ -385,7 +530,7 @@ type Width struct {
 
 func (x *Width) Reset() {
 	*x = Width{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +542,7 @@ func (x *Width) String() string {
 func (*Width) ProtoMessage() {}
 
 func (x *Width) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +555,7 @@ func (x *Width) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Width.ProtoReflect.Descriptor instead.
 func (*Width) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Width) GetBuild() api.BuildID {
@@ -429,18 +574,19 @@ func (x *Width) GetWidth() uint32 {
 
 // IdempotencyRecord is the result of a write, as it is kept under a request id.
 type IdempotencyRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	Refusal       *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Refusal     *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The answer had the record.
+	ReturnedRecord bool `protobuf:"varint,5,opt,name=returned_record,json=returnedRecord,proto3" json:"returned_record,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +598,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +611,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IdempotencyRecord) GetVersion() api.LSN {
@@ -473,13 +619,6 @@ func (x *IdempotencyRecord) GetVersion() api.LSN {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *IdempotencyRecord) GetRecord() []byte {
-	if x != nil {
-		return x.Record
-	}
-	return nil
 }
 
 func (x *IdempotencyRecord) GetRefusal() *api.Error {
@@ -496,6 +635,13 @@ func (x *IdempotencyRecord) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *IdempotencyRecord) GetReturnedRecord() bool {
+	if x != nil {
+		return x.ReturnedRecord
+	}
+	return false
+}
+
 // ChangeBatch is consecutive changes of the change log, as their mutations.
 type ChangeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -506,7 +652,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +664,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +677,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -561,7 +707,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +719,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +732,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Scan) GetBuild() api.BuildID {
@@ -649,7 +795,7 @@ type Timelines struct {
 
 func (x *Timelines) Reset() {
 	*x = Timelines{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +807,7 @@ func (x *Timelines) String() string {
 func (*Timelines) ProtoMessage() {}
 
 func (x *Timelines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +820,7 @@ func (x *Timelines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
 func (*Timelines) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Timelines) GetIds() []uint64 {
@@ -707,7 +853,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +865,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +878,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -781,7 +927,7 @@ type TimeSpan struct {
 
 func (x *TimeSpan) Reset() {
 	*x = TimeSpan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +939,7 @@ func (x *TimeSpan) String() string {
 func (*TimeSpan) ProtoMessage() {}
 
 func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +952,7 @@ func (x *TimeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
 func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TimeSpan) GetFirst() int64 {
@@ -839,6 +985,8 @@ type BaseState struct {
 	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// No change up to here is hidden. Of the later ones only their leader knows.
 	Revealed api.LSN `protobuf:"varint,10,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	// How many records have a patch.
+	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
 	// The times in the request ids of all results that have expired.
 	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -847,7 +995,7 @@ type BaseState struct {
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1007,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1020,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -945,6 +1093,13 @@ func (x *BaseState) GetRevealed() api.LSN {
 	return 0
 }
 
+func (x *BaseState) GetPatches() uint64 {
+	if x != nil {
+		return x.Patches
+	}
+	return 0
+}
+
 func (x *BaseState) GetExpired() []*TimeSpan {
 	if x != nil {
 		return x.Expired
@@ -962,7 +1117,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\xc4\x04\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\"\xf7\x05\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -978,26 +1133,42 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
 	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\btimeline\x18\x11 \x01(\x06R\btimeline\x12#\n" +
-	"\brevealed\x18\r \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\"4\n" +
+	"\brevealed\x18\r \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x1b\n" +
+	"\thad_patch\x18\x12 \x01(\bR\bhadPatch\x12)\n" +
+	"\x04undo\x18\x13 \x01(\v2\x15.ledgerline.wire.UndoR\x04undo\x12\x1c\n" +
+	"\tpatchable\x18\x14 \x01(\bR\tpatchable\x12!\n" +
+	"\fresent_bytes\x18\x15 \x01(\rR\vresentBytes\x12\x1d\n" +
+	"\n" +
+	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x01\x12\v\n" +
 	"\aREPLACE\x10\x02\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x03\"s\n" +
+	"\x06DELETE\x10\x03\x12\t\n" +
+	"\x05PATCH\x10\x04\"W\n" +
+	"\x04Undo\x12!\n" +
+	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12\x14\n" +
+	"\x05patch\x18\x03 \x01(\fR\x05patch\"\xff\x01\n" +
 	"\x06Stored\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
-	"\x06widths\x18\x03 \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\"@\n" +
+	"\x06widths\x18\x03 \x03(\v2\x16.ledgerline.wire.WidthR\x06widths\x12\x1c\n" +
+	"\tpatchable\x18\x04 \x01(\bR\tpatchable\x12!\n" +
+	"\fresent_bytes\x18\x05 \x01(\rR\vresentBytes\x12*\n" +
+	"\x11undo_before_epoch\x18\x06 \x01(\x04R\x0fundoBeforeEpoch\x12\x1d\n" +
+	"\n" +
+	"undo_bytes\x18\a \x01(\rR\tundoBytes\"@\n" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"\xa0\x01\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\xb1\x01\n" +
 	"\x11IdempotencyRecord\x12!\n" +
-	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\x12.\n" +
+	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"F\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12'\n" +
+	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\"F\n" +
 	"\vChangeBatch\x127\n" +
 	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xe2\x01\n" +
 	"\x04Scan\x12!\n" +
@@ -1019,7 +1190,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
 	"\bTimeSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\x9b\x03\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\xb5\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1031,7 +1202,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06epochs\x18\b \x03(\v2\x16.ledgerline.wire.EpochR\x06epochs\x12\x19\n" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12#\n" +
 	"\brevealed\x18\n" +
-	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x123\n" +
+	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
+	"\apatches\x18\x14 \x01(\x04R\apatches\x123\n" +
 	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1047,49 +1219,51 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
 	(*Commit)(nil),            // 2: ledgerline.wire.Commit
-	(*Stored)(nil),            // 3: ledgerline.wire.Stored
-	(*Width)(nil),             // 4: ledgerline.wire.Width
-	(*IdempotencyRecord)(nil), // 5: ledgerline.wire.IdempotencyRecord
-	(*ChangeBatch)(nil),       // 6: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 7: ledgerline.wire.Scan
-	(*Timelines)(nil),         // 8: ledgerline.wire.Timelines
-	(*Epoch)(nil),             // 9: ledgerline.wire.Epoch
-	(*TimeSpan)(nil),          // 10: ledgerline.wire.TimeSpan
-	(*BaseState)(nil),         // 11: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 12: ledgerline.v1.Table
-	(*Attempt)(nil),           // 13: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 14: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 15: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 16: ledgerline.v1.Unindexable
+	(*Undo)(nil),              // 3: ledgerline.wire.Undo
+	(*Stored)(nil),            // 4: ledgerline.wire.Stored
+	(*Width)(nil),             // 5: ledgerline.wire.Width
+	(*IdempotencyRecord)(nil), // 6: ledgerline.wire.IdempotencyRecord
+	(*ChangeBatch)(nil),       // 7: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 8: ledgerline.wire.Scan
+	(*Timelines)(nil),         // 9: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
+	(*TimeSpan)(nil),          // 11: ledgerline.wire.TimeSpan
+	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 13: ledgerline.v1.Table
+	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 16: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	12, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	7,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	8,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	13, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	4,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	14, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	15, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	4,  // 8: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	15, // 9: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	14, // 10: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 11: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	10, // 12: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	13, // 13: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	7,  // 14: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	9,  // 15: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	10, // 16: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	5,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	15, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	16, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	3,  // 8: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	5,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	15, // 11: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	17, // 12: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	11, // 13: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	14, // 14: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	8,  // 15: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	10, // 16: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	11, // 17: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1104,7 +1278,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

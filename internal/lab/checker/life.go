@@ -166,7 +166,7 @@ func (c *checker) joinTries(l *life) {
 			sent := w.Sent
 			*w = *try
 			w.Sent = sent
-		case w.Version != try.Version || w.Token != try.Token:
+		case w.Version != try.Version || w.Token != try.Token || fmt.Sprint(w.Rows) != fmt.Sprint(try.Rows):
 			c.violate(P1, try, "two tries of one write got different final answers\n  the other:\n    %s", c.describe(w))
 		default:
 			w.Done = min(w.Done, try.Done)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
@@ -23,13 +24,18 @@ func (p *process) Wall() time.Time    { return p.trueTime().Add(p.machine.wallEr
 
 func (w *world) trueTime() time.Time { return time.Unix(1e9, 0).Add(w.now) }
 
-// medianTime is that of the machines that run.
-func (w *world) medianTime() time.Time {
+func (w *world) wrongClocks() bool {
+	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wallError != 0 })
+}
+
+// callersTime is the true time, or the median of the machines that run if that is earlier.
+// A caller that is ahead of most machines is refused, whoever is right.
+func (w *world) callersTime() time.Time {
 	var walls []time.Time
 	for _, p := range w.processes() {
 		walls = append(walls, p.Wall())
 	}
-	if len(walls) == 0 {
+	if len(walls) == 0 || clustertime.Median(walls).After(w.trueTime()) {
 		return w.trueTime()
 	}
 	return clustertime.Median(walls)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -13,11 +12,7 @@ import (
 
 // requestID draws an id for the latest write, as bytes or as text. The caller's clock may be a little off, or well off.
 func (l *workload) requestID() []byte {
-	// A caller that is ahead of most machines is refused, whoever is right. So callers do not lead them by chance.
-	wall := l.trueTime()
-	if median := l.medianTime(); median.Before(wall) {
-		wall = median
-	}
+	wall := l.callersTime()
 	if !l.calm && l.chance(5) {
 		wall = wall.Add(oneOf[time.Duration](l.schedule, -1, 1) * l.upTo(oneOf(l.schedule, 5*time.Second, time.Hour)))
 	}
@@ -70,14 +65,25 @@ func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.
 // mayBeUntimely reports whether a shard can have had the reason that it gives to refuse the time in a request id.
 func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 	drawn := time.UnixMilli(must(schema.ParseRequestID(req.RequestId)).Millis())
-	wrongClocks := slices.ContainsFunc(c.machines, func(m *machine) bool { return m.wallError != 0 })
 	switch {
 	case strings.Contains(reason, "is ahead"):
-		return wrongClocks || drawn.Sub(c.trueTime()) > schema.MaxClockLead-time.Second
+		// A node goes by its own clock until the catalog has told it the others', as it has by the audit.
+		return drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit
 	case strings.Contains(reason, "created again"):
-		return req.Table == trials && (wrongClocks || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
+		return req.Table == trials && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
 	return c.retention > 0 || c.now > 10*time.Minute
+}
+
+// auditClocks shows that machines whose clocks are still wrong take the ids of right ones. It changes no record.
+// If results are kept for less time than clocks are off, an id may rightly be too old.
+func (l *workload) auditClocks(c *client) {
+	for n := int64(1); n <= 4 && l.wrongClocks() && l.retention == 0; n++ {
+		req := l.newWrite(api.WriteRequest_DELETE, orders, fields{"id": -n}, nil)
+		req.RequestId = schema.NewRequestID(l.callersTime(), uint64(l.stamps)).Bytes()
+		l.running++
+		c.write(req, func(*api.WriteReply) { l.running-- })
+	}
 }
 
 // misbehave makes a write to which something befalls that request ids are there for.

@@ -154,6 +154,8 @@ type settings struct {
 	maxLogBytes int64
 	// Small chunks give faults time to strike a snapshot or a build half way.
 	snapshotChunkBytes, chunkRows int
+	// Records of this size are patched. It goes by the seed, so that it draws nothing.
+	patchBytes int
 	// With low rates values turn hot, and queries wait long to share an answer.
 	hotRate, hotReads int
 	// With a small bound, the buckets of a spread value are often asked twice.
@@ -196,6 +198,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		retainBytes:        oneOf[int64](s, 24<<10, 64<<10, 1<<20),
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
 		snapshotChunkBytes: oneOf(s, 256, 4<<10),
+		patchBytes:         []int{0, 1, 70}[seed%3],
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),

@@ -344,6 +344,7 @@ func (l *workload) audit() {
 		l.running++
 		c.scan(table, finish)
 	}
+	l.auditClocks(c)
 	for _, t := range l.random {
 		t.audit(c)
 	}

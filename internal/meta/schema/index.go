@@ -106,7 +106,7 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 		values = nil
 	}
 	size := keySize
-	carries := x.def.Unique && !x.def.CheckOnRead && len(doc) <= MaxCarriedBytes
+	carries := x.Carries(doc)
 	if carries {
 		size += len(doc)
 	}
@@ -132,6 +132,21 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 		}
 	}
 	return e, true, nil
+}
+
+// Carries reports whether a record's entry, if it has one, holds all of the record.
+func (x *Index) Carries(doc record.Doc) bool {
+	return x.def.Unique && !x.def.CheckOnRead && len(doc) <= MaxCarriedBytes
+}
+
+// Uses reports whether an entry that does not carry its record can depend on a top-level field.
+func (x *Index) Uses(field []byte) bool {
+	for _, path := range x.names {
+		if n := len(field); len(path) >= n && path[:n] == string(field) && (len(path) == n || path[n] == '.') {
+			return true
+		}
+	}
+	return false
 }
 
 // Digest hashes what an entry shows of its record. One that carries the record shows its version too.

@@ -77,6 +77,9 @@ func (m *machine) lastRequestMillis() (last int64) {
 // repeat answers a try whose id has a result.
 func (l *leader) repeat(w *write, result *wire.IdempotencyRecord) {
 	if result.Fingerprint == schema.Fingerprint(w.WriteRequest) {
+		if result.ReturnedRecord {
+			w.returned = l.recall(w.key, result.Version)
+		}
 		l.answer(w, result)
 		return
 	}
@@ -87,10 +90,7 @@ func (l *leader) repeat(w *write, result *wire.IdempotencyRecord) {
 
 // resultOf returns the result of the commit that was just applied. It is valid until the next call.
 func (m *machine) resultOf(c *wire.Commit) *wire.IdempotencyRecord {
-	m.outcome = wire.IdempotencyRecord{Version: m.state.Lsn, Refusal: c.Refusal, Fingerprint: c.Fingerprint}
-	if c.ReturnRecord {
-		m.outcome.Record = c.Record
-	}
+	m.outcome = wire.IdempotencyRecord{Version: m.state.Lsn, Refusal: c.Refusal, Fingerprint: c.Fingerprint, ReturnedRecord: c.ReturnRecord}
 	return &m.outcome
 }
 
@@ -98,12 +98,16 @@ func idempotencyKey(dst []byte, epoch uint64, request []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(dst, idempotencyPrefix), uint32(epoch)), request...)
 }
 
-func (m *machine) keepIdempotencyRecord(c *wire.Commit) {
-	request, result := c.Request, m.resultOf(c)
+func (m *machine) newestEpoch() *wire.Epoch {
 	if len(m.state.Epochs) == 0 {
 		m.state.Epochs = []*wire.Epoch{{}}
 	}
-	epoch := m.state.Epochs[len(m.state.Epochs)-1]
+	return m.state.Epochs[len(m.state.Epochs)-1]
+}
+
+func (m *machine) keepIdempotencyRecord(c *wire.Commit) {
+	request, result := c.Request, m.resultOf(c)
+	epoch := m.newestEpoch()
 	if bytes.Compare(request, epoch.LastRequest) > 0 {
 		epoch.LastRequest = append(epoch.LastRequest[:0:0], request...)
 	}
@@ -150,10 +154,20 @@ func (l *leader) expireIdempotencyRecords(now time.Duration) {
 	switch {
 	case l.idempotencyRecords() == 0:
 		l.agedAt = now
-	case now >= l.agedAt+l.options.Retention/minutesKept:
+	case now >= l.agedAt+l.options.Retention/minutesKept && !l.oldestEpochIsAhead():
 		l.agedAt = now
 		l.propose(&wire.BaseCommand{Age: true}, nil)
 	}
+}
+
+// oldestEpochIsAhead reports whether the next ids to expire have times that callers will soon draw, or have just drawn.
+// That takes a retention of only seconds. Waiting a little then spares those callers a refusal.
+func (l *leader) oldestEpochIsAhead() bool {
+	now := l.term.ClusterTime()
+	from, to := now.Add(-min(l.options.Retention/2, schema.MaxClockLead)), now.Add(schema.MaxClockLead)
+	return len(l.state.Epochs) == epochsKept && slices.ContainsFunc(l.state.Epochs[0].Spans, func(s *wire.TimeSpan) bool {
+		return from.UnixMilli() <= s.Last && s.Last <= to.UnixMilli()
+	})
 }
 
 func (m *machine) ageIdempotencyRecords() {
@@ -166,6 +180,7 @@ func (m *machine) ageIdempotencyRecords() {
 	epochs = append(epochs, &wire.Epoch{Number: newest.Number + 1})
 	if len(epochs) > epochsKept {
 		m.space.DeleteRange(idempotencyKey(nil, epochs[0].Number, nil), idempotencyKey(nil, epochs[1].Number, nil))
+		m.space.DeleteRange(undoKey(nil, epochs[0].Number, nil, 0)[:5], undoKey(nil, epochs[1].Number, nil, 0)[:5])
 		for _, s := range epochs[0].Spans {
 			m.state.Expired = addSpan(m.state.Expired, s.First, s.Last)
 		}

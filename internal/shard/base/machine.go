@@ -20,7 +20,8 @@
 //	spans.go     the times of the request ids that it has forgotten
 //	reader.go    reads
 //	leader.go    requests, and upkeep
-//	records.go   the records that the leader last used, in memory
+//	records.go   how records are stored, and which the leader keeps in memory
+//	undo.go      the earlier versions that retries are answered with
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
 //	feed.go      shipping changes to index shards
@@ -57,7 +58,9 @@ const (
 	tablePrefix       = 'd' // → api.Table
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
 	timelinesPrefix   = 'l' // → wire.Timelines
+	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
+	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 )
 
 // Options may be left zero.
@@ -70,6 +73,8 @@ type Options struct {
 	MarkFirst bool
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes cache.Size
+	// PatchBytes is the size from which a record's changes are stored as patches.
+	PatchBytes int
 	// Retention is how long a result is kept at least.
 	Retention time.Duration
 }
@@ -114,6 +119,7 @@ type build struct {
 func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.Machine {
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
+	options.PatchBytes = cmp.Or(options.PatchBytes, defaultPatchBytes)
 	options.Retention = cmp.Or(options.Retention, defaultRetention)
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastMutation: map[api.ShardID]api.LSN{}}
 	wire.MustDecode(m.state, state)
@@ -196,24 +202,24 @@ func (m *machine) commit(c *wire.Commit) bool {
 		if bytes.Compare(c.Key, m.state.LastKey) > 0 {
 			m.state.LastKey = bytes.Clone(c.Key)
 		}
-		fallthrough
-	case wire.Commit_REPLACE:
-		m.set(m.recordKey(c.Key), m.storedBy(c))
 	case wire.Commit_DELETE:
 		m.state.Rows--
-		m.space.Delete(m.recordKey(c.Key))
+	}
+	if c.HadPatch {
+		m.state.Patches--
+	}
+	if c.Op == wire.Commit_PATCH {
+		m.state.Patches++
+	}
+	m.storeRows(c, m.space.Set, m.space.Delete)
+	if c.Undo != nil {
+		m.keepUndo(c)
 	}
 	m.appendChange(c)
 	if len(c.Request) > 0 {
 		m.keepIdempotencyRecord(c)
 	}
 	return true
-}
-
-// storedBy returns the record of the commit that was just applied. It is valid until the next call.
-func (m *machine) storedBy(c *wire.Commit) *wire.Stored {
-	m.stored = wire.Stored{Version: m.state.Lsn, Record: c.Record, Widths: c.Widths}
-	return &m.stored
 }
 
 func (m *machine) define(table *api.Table) {
@@ -258,21 +264,6 @@ func (m *machine) build(id api.BuildID) *build {
 		}
 	}
 	return nil
-}
-
-// scanRecords visits the records from a key on. What it lends is valid only during the visit.
-func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.Stored) bool) {
-	var stored wire.Stored
-	m.space.Scan(append([]byte{recordPrefix}, from...), []byte{recordPrefix + 1}, false, func(key, value []byte) bool {
-		stored.Widths = nil
-		wire.MustReread(&stored, value)
-		return visit(key[1:], &stored)
-	})
-}
-
-func (m *machine) recordKey(key []byte) []byte {
-	m.key = append(append(m.key[:0], recordPrefix), key...)
-	return m.key
 }
 
 func (m *machine) set(key []byte, value wire.Message) {

@@ -2,12 +2,34 @@ package base
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
+
+// addAllMutations works out entries only for the indexes that have a field which the write changes.
+func (l *leader) addAllMutations(w *write, old *wire.Stored) *api.Error {
+	c := w.commit
+	replaces := c.Op == wire.Commit_REPLACE && len(l.builds) > 0
+	changed := make([][]byte, 0, 8)
+	if replaces {
+		changed = patch.Changed(changed, old.Record, c.Record)
+	}
+	for _, b := range l.builds {
+		if !replaces || b.schema.Carries(old.Record) || b.schema.Carries(c.Record) || slices.ContainsFunc(changed, b.schema.Uses) {
+			if err := l.addMutations(w, b, old); err != nil {
+				return err
+			}
+		} else if at := slices.IndexFunc(old.Widths, func(w *wire.Width) bool { return w.Build == b.Build }); at >= 0 {
+			c.Widths = append(c.Widths, old.Widths[at])
+		}
+	}
+	return nil
+}
 
 // addMutations adds what a write does to one index, and notes the intents that this needs.
 func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {

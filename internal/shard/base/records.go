@@ -5,30 +5,137 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A record that was just read or written is the likeliest to be wanted next, so
+// A record is one row. A small change to a large one leaves that row as it is, and is logged and stored as
+// a second row: the patch from the first to the record as it is now. So no replica reads in order to apply it.
+//
+// A row that was just read or written is the likeliest to be wanted next, so
 // the leader keeps those. Every commit of a term passes through its leader as it
 // is applied, and the cache goes with the term: so it never differs from the space.
+
+// defaultPatchBytes is the size from which a record may be patched. Below it, the second read costs more than is saved.
+const defaultPatchBytes = 1 << 10
 
 // read returns a record, whose version is 0 if it is absent.
 func (l *leader) read(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
-	if !l.beyondAll(key) {
-		wire.MustReread(stored, l.load(key))
-	}
+	l.readInto(stored, key)
 	return stored
 }
 
-func (l *leader) load(key []byte) []byte {
-	value, cached := l.records.Get(key)
+// readInto also returns the record that was last stored whole, if it has been patched since.
+func (l *leader) readInto(stored *wire.Stored, key []byte) (unpatched []byte) {
+	if l.beyondAll(key) {
+		return nil
+	}
+	wire.MustReread(stored, l.load(l.rowKey(recordPrefix, key)))
+	if !l.mayHavePatch(stored) {
+		return nil
+	}
+	return applyPatch(stored, l.load(l.rowKey(patchPrefix, key)))
+}
+
+func (m *machine) mayHavePatch(stored *wire.Stored) bool {
+	return stored.Patchable && m.state.Patches > 0
+}
+
+// applyPatch brings a record up to date by its patch's row, if there is one, and then returns what it was.
+func applyPatch(stored *wire.Stored, row []byte) (unpatched []byte) {
+	if len(row) == 0 {
+		return nil
+	}
+	unpatched, *stored = stored.Record, wire.Stored{}
+	wire.MustReread(stored, row)
+	stored.Record = patch.Patch(stored.Record).Apply(make([]byte, 0, len(unpatched)+len(stored.Record)), unpatched)
+	return unpatched
+}
+
+func (l *leader) load(rowKey []byte) []byte {
+	value, cached := l.records.Get(rowKey)
 	if !cached {
-		value = l.space.Get(l.recordKey(key))
-		l.records.Set(key, value)
+		value = l.space.Get(rowKey)
+		l.records.Set(rowKey, value)
 	}
 	return value
+}
+
+// chooseRows decides how a commit that has its whole new record, or deletes one, is to be stored.
+func (l *leader) chooseRows(c *wire.Commit, old *wire.Stored, unpatched []byte) {
+	c.HadPatch, c.Patchable = unpatched != nil, len(c.Record) >= l.options.PatchBytes
+	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old)
+	var change patch.Patch
+	if c.Op == wire.Commit_REPLACE && (mayPatch || needsUndo) {
+		change = patch.Between(old.Record, c.Record)
+	}
+	if needsUndo {
+		addUndo(c, old, change)
+	}
+	if !mayPatch {
+		return
+	}
+	all, base := change, old.Record
+	if c.HadPatch {
+		all, base = patch.Between(unpatched, c.Record), unpatched
+	}
+	// Each patch repeats the changes before it. Storing the record whole once they have cost as much is at most twice the best.
+	resent := int(old.ResentBytes) + max(0, len(all)-len(change))
+	if size := len(c.Record); resent < size && len(all) < size/2 && len(base) < 2*size {
+		c.Op, c.Record, c.ResentBytes = wire.Commit_PATCH, all, uint32(resent)
+	}
+}
+
+// storeRows carries out a commit on the rows of its record, in the space or in the leader's cache.
+func (m *machine) storeRows(c *wire.Commit, set func(key, value []byte), remove func(key []byte)) {
+	prefix := byte(recordPrefix)
+	switch {
+	case c.GetOp() == wire.Commit_ABORT:
+		return
+	case c.Op == wire.Commit_PATCH:
+		prefix = patchPrefix
+	case c.HadPatch:
+		remove(m.rowKey(patchPrefix, c.Key))
+	}
+	if c.Op == wire.Commit_DELETE {
+		remove(m.rowKey(prefix, c.Key))
+		return
+	}
+	m.stored = wire.Stored{
+		Version: m.state.Lsn, Record: c.Record, Widths: c.Widths,
+		Patchable: c.Patchable, ResentBytes: c.ResentBytes, UndoBytes: c.UndoBytes,
+	}
+	if c.ReturnRecord && len(c.Request) > 0 || c.UndoBytes > 0 {
+		m.stored.UndoBeforeEpoch = m.newestEpoch().Number + 1
+	}
+	m.value = wire.Append(m.value[:0], &m.stored)
+	set(m.rowKey(prefix, c.Key), m.value)
+}
+
+// scanRecords visits the records from a key on. What it lends is valid only during the visit.
+func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.Stored) bool) {
+	var stored wire.Stored
+	m.space.Scan(append([]byte{recordPrefix}, from...), []byte{recordPrefix + 1}, false, func(key, value []byte) bool {
+		m.decodeRecord(&stored, key[1:], value)
+		return visit(key[1:], &stored)
+	})
+}
+
+// decodeRecord makes a record of a row that a scan has found.
+func (m *machine) decodeRecord(stored *wire.Stored, key, row []byte) {
+	*stored = wire.Stored{}
+	wire.MustReread(stored, row)
+	if m.mayHavePatch(stored) {
+		applyPatch(stored, m.space.Get(m.rowKey(patchPrefix, key)))
+	}
+}
+
+// rowKey's result is valid until the next call.
+func (m *machine) rowKey(prefix byte, key []byte) []byte {
+	m.key = append(append(m.key[:0], prefix), key...)
+	return m.key
 }
 
 // beyondAll saves a read: keys often rise with time, and the engine is as slow to miss as to find.
@@ -38,8 +145,17 @@ func (m *machine) beyondAll(key []byte) bool { return bytes.Compare(key, m.state
 func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	var missing [][]byte
 	want := func(key []byte, err error) {
-		if _, cached := l.records.Get(key); err == nil && !cached && !l.beyondAll(key) {
-			missing = append(missing, bytes.Clone(l.recordKey(key)))
+		if err != nil || l.beyondAll(key) {
+			return
+		}
+		row, cached := l.records.Get(l.rowKey(recordPrefix, key))
+		if !cached {
+			missing = append(missing, bytes.Clone(l.key))
+		}
+		if l.state.Patches > 0 && (!cached || len(row) >= l.options.PatchBytes) {
+			if _, cached := l.records.Get(l.rowKey(patchPrefix, key)); !cached {
+				missing = append(missing, bytes.Clone(l.key))
+			}
 		}
 	}
 	switch {
@@ -66,11 +182,5 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 // remember keeps what a commit that was just applied has made of its record.
 func (l *leader) remember(c *wire.Commit) {
 	l.oversize.forget(c.GetKey())
-	switch c.GetOp() {
-	case wire.Commit_CREATE, wire.Commit_REPLACE:
-		l.value = wire.Append(l.value[:0], l.storedBy(c))
-		l.records.Set(c.Key, l.value)
-	case wire.Commit_DELETE:
-		l.records.Forget(c.Key)
-	}
+	l.storeRows(c, l.records.Set, l.records.Forget)
 }

@@ -1,6 +1,7 @@
 package base
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type write struct {
 // attempt is one go at a write. A write needs another if the table's definition changes under it.
 type attempt struct {
 	commit *wire.Commit
+	// returned is the new record, if the answer is to have it.
+	returned []byte
 	// The mutations that need a claim, in the order of their builds. Since every
 	// write claims in that order, no two can wait for each other.
 	claims []*wire.Mutation
@@ -117,7 +120,7 @@ func (l *leader) begin(w *write) bool {
 		return false
 	}
 	w.attempt = attempt{commit: &wire.Commit{
-		Key: w.key, Request: request, ReturnRecord: w.ReturnRecord, TableVersion: l.table.Version,
+		Key: w.key, Request: request, TableVersion: l.table.Version,
 		Fingerprint: schema.Fingerprint(w.WriteRequest),
 	}}
 	refusal := l.evaluate(w)
@@ -151,7 +154,8 @@ func (w *write) mustLog() bool { return w.Retry && len(w.RequestId) > 0 }
 
 // evaluate fills in the commit, or says why there will be none.
 func (l *leader) evaluate(w *write) *api.Error {
-	old, c := l.read(w.key), w.commit
+	old, c := &wire.Stored{}, w.commit
+	unpatched := l.readInto(old, w.key)
 	switch exists := old.Version != 0; {
 	case w.misfit != nil:
 		return w.misfit
@@ -178,11 +182,16 @@ func (l *leader) evaluate(w *write) *api.Error {
 			return api.Errorf(api.Error_INVALID, "the update would make the record %d bytes, and the limit is %d", len(c.Record), record.MaxBytes)
 		}
 	}
-	for _, b := range l.builds {
-		if err := l.addMutations(w, b, old); err != nil {
-			return err
+	if err := l.addAllMutations(w, old); err != nil {
+		return err
+	}
+	if c.ReturnRecord = w.ReturnRecord && c.Op != wire.Commit_DELETE; c.ReturnRecord {
+		w.returned = c.Record
+		if w.Op == api.WriteRequest_PUT { // The reply may outlive the request's memory.
+			w.returned = bytes.Clone(c.Record)
 		}
 	}
+	l.chooseRows(c, old, unpatched)
 	if !l.options.MarkFirst && !marksFirst {
 		w.preferInvalidation()
 	}
@@ -330,7 +339,7 @@ func (l *leader) answer(w *write, result *wire.IdempotencyRecord) {
 	}
 	w.req.Reply(&wire.Reply{Result: &wire.Reply_Write{Write: &api.WriteReply{
 		Version: result.Version,
-		Record:  result.Record,
+		Record:  w.returned,
 		Token:   token.Encode(l.term.View().Cluster, l.table.Id, l.id, result.Version),
 	}}})
 }

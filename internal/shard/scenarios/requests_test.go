@@ -115,6 +115,17 @@ func TestAWrongClockCostsOthersNothingAndTakesNoSpace(t *testing.T) {
 	write(s.newID(0), false).succeeds()
 }
 
+func TestAnIDThatIsALittleAheadOutlastsAShortRetention(t *testing.T) {
+	s := begin(t, shortRetention)
+	for _, skew := range []time.Duration{0, schema.MaxClockLead} {
+		s.write("ann", under(s.newID(skew), putOf("ann", `"n":1`), false)).succeeds()
+	}
+	s.Run(expiry)
+	s.write("ann", under(s.newID(0), putOf("ann", `"n":1`), false)).succeeds()
+	s.Run(schema.MaxClockLead + expiry)
+	s.expect(s.home("ann").Stored('i') == 0, "results are left")
+}
+
 func TestAWriteIsNotMadeAgainInTheNextTableOfItsName(t *testing.T) {
 	for name, age := range map[string]time.Duration{"kept": tick, "expired": expiry} {
 		t.Run(name, func(t *testing.T) {

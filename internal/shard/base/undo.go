@@ -1,0 +1,79 @@
+package base
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// An update answers with the new record, and so must its retry. Few are retried, so the record is not kept with
+// the result. It is in the table until the next write to it, and that write leaves an undo record: the way back to
+// the version that it replaces. Undo records expire with the results of their epoch, and so outlast all that need them.
+//
+// One is usually a patch. Once a run of patches has cost as much as the record, the next holds it whole,
+// which bounds the way back.
+
+// maxUndoRun is the most patches in a run.
+const maxUndoRun = 256
+
+func undoKey(dst []byte, epoch uint64, key []byte, version api.LSN) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, undoPrefix), uint32(epoch))
+	return binary.BigEndian.AppendUint64(append(dst, key...), uint64(version))
+}
+
+// needsUndo reports whether a result that is still kept may lead to a version of a record, or through it.
+func (m *machine) needsUndo(old *wire.Stored) bool {
+	return old.UndoBeforeEpoch > 0 && old.UndoBeforeEpoch > m.state.Epochs[0].Number
+}
+
+// addUndo takes the patch that a commit makes to a record. A delete has none.
+func addUndo(c *wire.Commit, old *wire.Stored, change patch.Patch) {
+	c.Undo = &wire.Undo{Version: old.Version}
+	if c.Op != wire.Commit_DELETE {
+		back := change.Invert(old.Record)
+		if cost := int(old.UndoBytes) + max(len(back), len(old.Record)/maxUndoRun+1); cost < len(old.Record) {
+			c.Undo.Patch, c.UndoBytes = back, uint32(cost)
+			return
+		}
+	}
+	c.Undo.Record = old.Record
+}
+
+func (m *machine) keepUndo(c *wire.Commit) {
+	m.key = undoKey(m.key[:0], m.newestEpoch().Number, c.Key, c.Undo.Version)
+	m.set(m.key, c.Undo)
+}
+
+// recall returns a record as it was at a version whose result is still kept, and had the record in its answer.
+func (l *leader) recall(key []byte, version api.LSN) []byte {
+	var (
+		patches []patch.Patch
+		doc     []byte
+	)
+	for _, epoch := range l.state.Epochs {
+		if len(doc) > 0 {
+			break
+		}
+		l.space.Scan(undoKey(nil, epoch.Number, key, version), undoKey(nil, epoch.Number, key, math.MaxUint64), false, func(_, value []byte) bool {
+			var undo wire.Undo
+			wire.MustReread(&undo, bytes.Clone(value))
+			invariant.Check(len(patches) > 0 || undo.Version == version, "the version of a result that is kept has an undo record, unless it is the latest")
+			patches, doc = append(patches, undo.Patch), undo.Record
+			return len(doc) == 0
+		})
+	}
+	if len(doc) == 0 {
+		doc = bytes.Clone(l.read(key).Record)
+	}
+	var spare []byte
+	for _, p := range slices.Backward(patches) {
+		doc, spare = p.Apply(spare[:0], doc), doc
+	}
+	return doc
+}

@@ -43,7 +43,7 @@ func (c *Cluster) Large(ctx context.Context) (*report.Result, error) {
 
 	runs := []*report.Result{steady}
 	for victim, fault := range []string{"restart", "rebuild"} {
-		run, err := c.repair(ctx, fault, victim)
+		run, err := c.repair(ctx, fault, victim, data/float64(c.Nodes))
 		if err != nil {
 			return nil, err
 		}
@@ -58,8 +58,8 @@ func (c *Cluster) Large(ctx context.Context) (*report.Result, error) {
 	return result, nil
 }
 
-// repair kills a node under load, and times its way back to full health.
-func (c *Cluster) repair(ctx context.Context, fault string, victim int) (*report.Result, error) {
+// repair kills a node under load, and times its way back to full health. It held so many bytes of data.
+func (c *Cluster) repair(ctx context.Context, fault string, victim int, data float64) (*report.Result, error) {
 	var listening, whole time.Duration
 	t := c.even("large", fault, c.Rate, longestRepair)
 	t.untilDone = true
@@ -88,6 +88,9 @@ func (c *Cluster) repair(ctx context.Context, fault string, victim int) (*report
 	}
 	result.Note("listens_after_s", listening.Seconds())
 	result.Note("whole_after_s", whole.Seconds())
+	if fault == "rebuild" {
+		result.AtLeast("mb_per_s", data/1e6/whole.Seconds(), 150)
+	}
 	result.Note("lookup_p99_ms", lookupP99(result.Series))
 	result.Note("write_p99_ms", result.Series.Waits(report.Writes...).P99)
 	c.calm(ctx)

@@ -132,6 +132,11 @@ type Term interface {
 	// Background runs job when the lane can spare the time. Until job calls
 	// finish, it counts against the lane's bound on such work.
 	Background(job func(finish func()))
+	// Spare returns how many such jobs the lane runs at once, on average. Clients that wait make it fewer, and less than one.
+	Spare() float64
+	// ReadAside runs read on another goroutine, and then done on the lane. The reader shows
+	// the state as it is at the call. It must not be called with the result of a command.
+	ReadAside(read func(kv.Reader), done func())
 }
 
 // Address names a shard's replica on one node. Shard 0 is the node's Agent.

@@ -693,7 +693,9 @@ type Scan struct {
 	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The build's stream of changes starts after this LSN.
 	Start api.LSN `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	// Every destination has the records below this key.
+	// Every destination has the records from the origin up to the cursor. A cursor
+	// below the origin has passed the end of the shard, and begun again at its start.
+	Origin []byte `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Rows   uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	Done   bool   `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
@@ -747,6 +749,13 @@ func (x *Scan) GetStart() api.LSN {
 		return x.Start
 	}
 	return 0
+}
+
+func (x *Scan) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 func (x *Scan) GetCursor() []byte {
@@ -1170,10 +1179,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12'\n" +
 	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\"F\n" +
 	"\vChangeBatch\x127\n" +
-	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xe2\x01\n" +
+	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xfa\x01\n" +
 	"\x04Scan\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x1d\n" +
 	"\x05start\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x16\n" +
+	"\x06origin\x18\b \x01(\fR\x06origin\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +

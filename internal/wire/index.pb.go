@@ -137,7 +137,7 @@ type Mutation struct {
 	RecordAt uint32 `protobuf:"varint,5,opt,name=record_at,json=recordAt,proto3" json:"record_at,omitempty"`
 	// A Document: what a row shows. In a unique index it is the whole record, or empty.
 	Fields []byte `protobuf:"bytes,6,opt,name=fields,proto3" json:"fields,omitempty"`
-	// The change's LSN, or in a chunk the record's version.
+	// The change's LSN, or of a chunk's entry the record's version.
 	Version api.LSN  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Attempt *Attempt `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Set by a repair, the one change that leaves its record at an older version.
@@ -830,8 +830,9 @@ func (x *Intent) GetCommitted() api.LSN {
 
 // Chunk is one piece of a source's scan.
 type Chunk struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*Mutation            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order, each as AppendChunkEntry writes it.
+	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Sent when every destination has every entry.
 	Done bool `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// The entries reflect every change up to here. With `done`: no chunk was read at a later LSN.
@@ -874,7 +875,7 @@ func (*Chunk) Descriptor() ([]byte, []int) {
 	return file_internal_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Chunk) GetEntries() []*Mutation {
+func (x *Chunk) GetEntries() [][]byte {
 	if x != nil {
 		return x.Entries
 	}
@@ -1382,9 +1383,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
 	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x12\n" +
 	"\x04mark\x18\x04 \x01(\bR\x04mark\x12%\n" +
-	"\tcommitted\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\tcommitted\"\xb9\x01\n" +
-	"\x05Chunk\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\aentries\x12\x12\n" +
+	"\tcommitted\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\tcommitted\"\x9e\x01\n" +
+	"\x05Chunk\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x19\n" +
 	"\x03lsn\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x122\n" +
 	"\aread_at\x18\x04 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x18\n" +
@@ -1468,14 +1469,13 @@ var file_internal_wire_index_proto_depIdxs = []int32{
 	2,  // 6: ledgerline.wire.Feed.mutations:type_name -> ledgerline.wire.Mutation
 	1,  // 7: ledgerline.wire.Feed.resolved:type_name -> ledgerline.wire.Attempt
 	1,  // 8: ledgerline.wire.Intent.attempt:type_name -> ledgerline.wire.Attempt
-	2,  // 9: ledgerline.wire.Chunk.entries:type_name -> ledgerline.wire.Mutation
-	3,  // 10: ledgerline.wire.Chunk.read_at:type_name -> ledgerline.wire.Position
-	19, // 11: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 9: ledgerline.wire.Chunk.read_at:type_name -> ledgerline.wire.Position
+	19, // 10: ledgerline.wire.Sample.definition:type_name -> ledgerline.v1.IndexDefinition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_index_proto_init() }

@@ -282,9 +282,11 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.ReadAt = m.ReadAt.CloneVT()
 	r.Receipt = m.Receipt
 	if rhs := m.Entries; rhs != nil {
-		tmpContainer := make([]*Mutation, len(rhs))
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
 		r.Entries = tmpContainer
 	}
@@ -853,16 +855,8 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 	}
 	for i, vx := range this.Entries {
 		vy := that.Entries[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Mutation{}
-			}
-			if q == nil {
-				q = &Mutation{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if this.Done != that.Done {
@@ -1865,12 +1859,9 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i -= len(m.Entries[iNdEx])
+			copy(dAtA[i:], m.Entries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Entries[iNdEx])))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -2563,8 +2554,8 @@ func (m *Chunk) SizeVT() (n int) {
 	var l int
 	_ = l
 	if len(m.Entries) > 0 {
-		for _, e := range m.Entries {
-			l = e.SizeVT()
+		for _, b := range m.Entries {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4448,7 +4439,7 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4458,25 +4449,22 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Entries = append(m.Entries, &Mutation{})
-			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Entries = append(m.Entries, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {

@@ -49,6 +49,7 @@ func newWorker(h *Host) *worker {
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
 		w.admission.Tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
+		w.lane.CountClients(w.admission.Open())
 		w.lane.HoldBackground(w.admission.Refusing())
 		w.caller.Tick()
 		w.replicas.Tick()

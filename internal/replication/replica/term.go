@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -130,6 +131,23 @@ func (t *term) Background(job func(finish func())) {
 			t.jobs = slices.DeleteFunc(t.jobs, func(f *func()) bool { return f == &finish })
 			finish()
 		})
+	})
+}
+
+func (t *term) Spare() float64 { return t.r.set.Lane.Spare() }
+
+func (t *term) ReadAside(read func(kv.Reader), done func()) {
+	if t.r.space.Pending() > 0 {
+		t.r.commitToEngine()
+	}
+	state := t.r.space.Snapshot()
+	t.r.set.Lane.Offload(func() {
+		defer state.Close()
+		read(state)
+	}, func() {
+		if t.current() {
+			done()
+		}
 	})
 }
 

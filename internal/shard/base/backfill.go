@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -16,199 +14,113 @@ import (
 // Each entry carries its record's version, which decides between it and the
 // change log. The cursor is logged once every destination has the chunk.
 //
-// With the cursor goes each destination's receipt, which counts the chunks that it has logged. The next chunk
-// shows it that receipt, so one that has been restored from an older backup than this shard knows that it has a gap.
+// Builds share a scan. One that begins while another is under way takes the present cursor as its origin, goes
+// along to the end of the shard, and then from the start up to that origin. Each logs its own progress, so one that
+// is paused, or whose destination is down, drops out and later goes on alone.
 //
-// An unindexable record is logged with the cursor, so no later leader forgets it. The scan
-// goes on, to list the others, but never tells the destinations that it is done. So the
-// index cannot become ready, whenever the catalog hears of the record and fails the build.
-//
-// Two things pace it. The lane spares it only the time that clients leave over,
+// Two things pace a scan. The lane spares it only the time that clients leave over,
 // and each destination says when it wants the next chunk.
 
 const (
-	// A chunk is read in slices of this many records, with other work in between.
-	sliceRows     = 128
-	maxChunkBytes = 512 << 10
-	// A destination applies its part in one go, so no part has more entries than this.
-	maxPartEntries = 512
-	// On a shard that is being written to, further parts wait while this many entries are on their
-	// way. All parts at once would stop every lane of a small cluster at the same moment.
-	entriesInFlight = 200
-	// A scan's first chunk is one slice, and each is this many times the last until they
-	// are full. All sources start together, before any destination could pace them.
-	chunkGrowth  = 4
-	chunkTimeout = 3 * time.Second
-	// After a failure, the scan waits this long.
+	// A scan's first chunk has so many records, and each is chunkGrowth times the last until
+	// they are full. All sources start together, before any destination could pace them.
+	firstChunkRows = 128
+	chunkGrowth    = 4
+	// After a failure, a scan waits this long.
 	scanRetry = 250 * time.Millisecond
 )
 
-// scanner is what a leader knows of a scan that it is running.
+// scanner is one cursor that moves through the records. It always has a chunk under way, or waits for the next.
 type scanner struct {
-	busy   bool    // with a chunk
-	rows   int     // of the last chunk, or 0 to start small
-	lsn    api.LSN // when the last chunk's first slice was read
-	nextAt time.Duration
+	builds []api.BuildID
+	cursor []byte
+	rows   int // of the last chunk
+	// alone keeps other builds away from one whose last chunk failed, for they would wait for its timeouts.
+	alone bool
 }
 
-// chunk is one step of a scan.
-type chunk struct {
-	*scanner
-	build    *build
-	inUse    bool // the shard has been written to since the last chunk
-	progress *wire.Scan
-	entries  map[api.ShardID][]*wire.Mutation // by destination
-	read     int
-	size     int
-	full     bool
-	finish   func()
-}
-
+// startScans finds a scanner for each build that needs one.
 func (l *leader) startScans() {
 	for _, b := range l.builds {
-		if b.State != api.Index_BUILDING || b.scan.Done {
+		if !l.mayScan(b) || slices.ContainsFunc(l.scanners, func(s *scanner) bool { return slices.Contains(s.builds, b.Build) }) {
 			continue
 		}
-		if l.scanners[b.Build] == nil {
-			l.scanners[b.Build] = &scanner{}
-		}
-		switch s := l.scanners[b.Build]; {
-		case s.busy:
-		case l.revealed() < b.scan.Start: // The new index must not show a change that is still hidden.
-		case b.Paused, !l.roomToBackfill(b):
-			s.rows = 0
-		default:
-			s.busy = true
-			s.rows = min(max(chunkGrowth*s.rows, sliceRows), l.options.ChunkRows)
-			l.term.Background(func(finish func()) { l.beginChunk(b, s, finish) })
+		if at := slices.IndexFunc(l.scanners, func(s *scanner) bool { return !s.alone && s.suits(b) }); at >= 0 {
+			l.scanners[at].builds = append(l.scanners[at].builds, b.Build)
+		} else {
+			l.addScanner(&scanner{builds: []api.BuildID{b.Build}, cursor: b.scan.Cursor}, 0)
 		}
 	}
 }
 
-// beginChunk may have waited long for its turn. If the build has gone meanwhile, so
-// may its shards, and a chunk for those would hold up the lane's other scans until its timeout.
-func (l *leader) beginChunk(b *build, s *scanner, finish func()) {
-	c := &chunk{scanner: s, build: b, inUse: l.state.Lsn != s.lsn, progress: b.scan.CloneVT(), entries: map[api.ShardID][]*wire.Mutation{}, finish: finish}
-	s.lsn = l.state.Lsn
-	if topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING {
-		l.readSlice(c)
-	} else {
-		c.nextAt = l.term.Now() + scanRetry
-		l.endChunk(c)
-	}
+// mayScan asks the view too. If the build has gone, so may its shards,
+// and a chunk for those would hold up the lane's other scans until its timeout.
+func (l *leader) mayScan(b *build) bool {
+	return b.State == api.Index_BUILDING && !b.scan.Done && !b.Paused && l.roomToBackfill(b) &&
+		l.revealed() >= b.scan.Start && // The new index must not show a change that is still hidden.
+		topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING
 }
 
-func (l *leader) readSlice(c *chunk) {
-	b, atEnd, sliceEnd := c.build, true, c.read+sliceRows
-	l.scanRecords(c.progress.Cursor, func(key []byte, stored *wire.Stored) bool {
-		if c.full || c.read == sliceEnd {
-			c.progress.Cursor = bytes.Clone(key)
-			atEnd = false
-			return false
-		}
-		e, unindexable := b.putFor(key, stored)
-		if listed := c.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
-			c.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(l.table.Key, key), Reason: unindexable.Message})
-		}
-		if e != nil {
-			e.Version = stored.Version
-			c.entries[e.Shard] = append(c.entries[e.Shard], e)
-			c.size += len(e.Key) + len(e.Fields)
-			c.full = len(c.entries[e.Shard]) == maxPartEntries || c.size >= maxChunkBytes
-		}
-		c.read++
-		c.full = c.full || c.read == c.rows
-		return true
+// suits reports whether a build may take the scanner's next chunk.
+func (s *scanner) suits(b *build) bool { return !begun(b.scan) || bytes.Equal(b.scan.Cursor, s.cursor) }
+
+func begun(scan *wire.Scan) bool { return len(scan.Origin) > 0 || len(scan.Cursor) > 0 }
+
+// wrapped reports whether a scan has passed the end of the shard, and has only the records below its origin left.
+func wrapped(scan *wire.Scan) bool { return bytes.Compare(scan.Cursor, scan.Origin) < 0 }
+
+func (l *leader) addScanner(s *scanner, wait time.Duration) {
+	l.scanners = append(l.scanners, s)
+	l.queueChunk(s, wait)
+}
+
+// queueChunk waits for the chunk's time outside the lane's background slots.
+func (l *leader) queueChunk(s *scanner, wait time.Duration) {
+	l.term.After(wait, func() {
+		l.term.Background(func(finish func()) { l.beginChunk(s, finish) })
 	})
-	if !atEnd && !c.full {
-		l.term.After(0, func() { l.readSlice(c) })
+}
+
+// beginChunk may have waited long for its turn, so it is the one to decide which builds take part.
+func (l *leader) beginChunk(s *scanner, finish func()) {
+	s.builds = slices.DeleteFunc(s.builds, func(id api.BuildID) bool {
+		b := l.build(id)
+		return b == nil || !l.mayScan(b) || !s.suits(b)
+	})
+	if len(s.builds) == 0 {
+		l.scanners = slices.DeleteFunc(l.scanners, func(other *scanner) bool { return other == s })
+		finish()
 		return
 	}
-	c.progress.Rows += uint64(c.read)
-	if atEnd && c.read < sliceRows {
-		// What is left is mostly waiting, for every destination. If one is down,
-		// the lane's other scans should not each queue behind this one's timeout.
-		c.finish()
-		c.finish = func() {}
+	s.rows = min(max(chunkGrowth*s.rows, firstChunkRows), l.options.ChunkRows)
+	c := &chunk{table: l.table, cursor: s.cursor, rows: s.rows, lsn: l.state.Lsn}
+	for _, id := range s.builds {
+		c.include(l.build(id))
 	}
-	l.sendChunk(c, func(to api.ShardID) *wire.Chunk { return &wire.Chunk{Entries: c.entries[to], Lsn: c.lsn} }, func() {
-		failpoint.Hit("chunk-delivered")
-		if atEnd {
-			c.progress.Cursor = nil
-			c.progress.Done = true
+	l.readChunk(c, func() {
+		if c.atEnd && c.read < firstChunkRows {
+			// What is left is mostly waiting, for every destination. If one is down,
+			// the lane's other scans should not each queue behind this one's timeout.
+			finish()
+			finish = func() {}
 		}
-		if !atEnd || len(c.progress.Unindexable) > 0 {
-			l.logProgress(c)
-			return
-		}
-		// Only now, with every chunk delivered, may a destination drop its tombstones.
-		lsn := l.state.Lsn
-		l.sendChunk(c, func(api.ShardID) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn} }, func() {
-			failpoint.Hit("scan-done")
-			l.logProgress(c)
+		l.deliverChunk(c, func() {
+			finish()
+			l.endChunk(s, c)
 		})
 	})
 }
 
-// sendChunk calls delivered once every destination has logged its part.
-// Otherwise the scan starts again from its logged cursor.
-func (l *leader) sendChunk(c *chunk, partFor func(to api.ShardID) *wire.Chunk, delivered func()) {
-	// Each chunk starts at another destination, or all sources would call on the same ones together.
-	ranges := c.build.Ranges
-	first := l.term.Rand().IntN(len(ranges))
-	unsent := slices.Concat(ranges[first:], ranges[:first])
-	if len(c.progress.Receipts) == 0 {
-		c.progress.Receipts = make([]uint64, len(ranges))
-	}
-	readAt := l.position()
-	waiting, entries := 0, 0 // the parts that are on their way, and their entries
-	failed := false
-	var send func()
-	send = func() {
-		for ; len(unsent) > 0 && (entries < entriesInFlight || !c.inUse) && !failed; unsent = unsent[1:] {
-			part := partFor(unsent[0].Shard)
-			if !part.Done && len(part.Entries) == 0 {
-				continue
-			}
-			receipt := &c.progress.Receipts[topology.Locate(ranges, unsent[0].Start)]
-			part.Receipt = *receipt
-			part.ReadAt = readAt
-			waiting++
-			entries += len(part.Entries)
-			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
-				waiting--
-				entries -= len(part.Entries)
-				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
-				failed = failed || reply.Error != nil
-				c.nextAt = max(c.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
-				send()
-			})
+func (l *leader) endChunk(s *scanner, c *chunk) {
+	var wait time.Duration
+	for _, d := range c.deliveries {
+		if !d.failed {
+			wait = max(wait, d.nextAt-l.term.Now())
+			continue
 		}
-		switch {
-		case waiting > 0:
-		case failed:
-			c.rows = 0
-			c.nextAt = max(c.nextAt, l.term.Now()+scanRetry)
-			l.endChunk(c)
-		default:
-			delivered()
-		}
+		s.builds = slices.DeleteFunc(s.builds, func(id api.BuildID) bool { return id == d.build.Build })
+		l.addScanner(&scanner{builds: []api.BuildID{d.build.Build}, cursor: s.cursor, alone: true}, max(d.nextAt-l.term.Now(), scanRetry))
 	}
-	send()
-}
-
-func (l *leader) logProgress(c *chunk) {
-	if c.progress.Done {
-		c.progress.Receipts = nil
-	}
-	l.propose(&wire.BaseCommand{Scanned: c.progress}, func(any) { l.endChunk(c) })
-}
-
-// endChunk waits for the next chunk's time outside the lane's background slots.
-func (l *leader) endChunk(c *chunk) {
-	c.finish()
-	l.term.After(max(c.nextAt-l.term.Now(), 0), func() {
-		c.busy = false
-		l.startScans()
-	})
+	s.cursor, s.alone = c.cursor, false
+	l.queueChunk(s, wait)
 }

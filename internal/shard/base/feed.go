@@ -186,6 +186,5 @@ func (l *leader) hearSpreads(b *build, spreads []*api.Spread) {
 
 func (l *leader) forgetRemovedBuilds() {
 	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool { return l.build(f.build) == nil })
-	maps.DeleteFunc(l.scanners, func(build api.BuildID, _ *scanner) bool { return l.build(build) == nil })
 	maps.DeleteFunc(l.widths, func(build api.BuildID, _ map[string]uint32) bool { return l.build(build) == nil })
 }

@@ -35,7 +35,7 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
-	scanners           map[api.BuildID]*scanner // by build
+	scanners           []*scanner
 	defining, trimming bool
 	// Requests that came before the table's definition.
 	early          []*shard.Request
@@ -47,7 +47,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 	l := &leader{
 		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
-		widths: map[api.BuildID]map[string]uint32{}, scanners: map[api.BuildID]*scanner{},
+		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
 	l.hideInherited()

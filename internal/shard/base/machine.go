@@ -31,7 +31,8 @@
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
 //	trim.go      dropping the changes that every index has
-//	backfill.go  scanning the records for a new index
+//	backfill.go  scanning the records for new indexes
+//	chunk.go     one step of such a scan: reading it, and delivering it
 //	sample.go    finding the values that a new index should spread
 //	verify.go    what an index should hold, and repairing it
 package base
@@ -164,7 +165,7 @@ func (m *machine) Apply(data []byte) any {
 	case c.Scanned != nil:
 		if b := m.build(c.Scanned.Build); b != nil {
 			scanned := c.Scanned.CloneVT()
-			b.scan.Cursor = scanned.Cursor
+			b.scan.Origin, b.scan.Cursor = scanned.Origin, scanned.Cursor
 			b.scan.Rows = scanned.Rows
 			b.scan.Receipts = scanned.Receipts
 			b.scan.Done = scanned.Done

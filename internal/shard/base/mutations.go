@@ -120,11 +120,15 @@ func (b *build) putFor(key []byte, stored *wire.Stored) (*wire.Mutation, *api.Er
 	return b.mutation(wire.Mutation_PUT, entry, b.widthOf(stored, valueOf(entry))), nil
 }
 
-// mutation routes an entry to its bucket.
-func (b *build) mutation(op wire.Mutation_Op, e schema.Entry, width uint32) *wire.Mutation {
+// shardFor routes an entry to its bucket.
+func (b *build) shardFor(e schema.Entry, width uint32) api.ShardID {
 	// The hash's high bits chose the base shard, so its low bits choose the bucket.
 	bucket := int(schema.Hash(e.Key[e.RecordAt:]) % uint64(width))
-	mutation := &wire.Mutation{Op: op, Shard: schema.BucketShard(b.Ranges, valueOf(e), bucket), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
+	return schema.BucketShard(b.Ranges, valueOf(e), bucket)
+}
+
+func (b *build) mutation(op wire.Mutation_Op, e schema.Entry, width uint32) *wire.Mutation {
+	mutation := &wire.Mutation{Op: op, Shard: b.shardFor(e, width), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
 	if op == wire.Mutation_PUT {
 		mutation.Fields = e.Fields
 	}

@@ -116,19 +116,36 @@ func (m *machine) storeRows(c *wire.Commit, set func(key, value []byte), remove 
 
 // scanRecords visits the records from a key on. What it lends is valid only during the visit.
 func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.Stored) bool) {
+	m.recordReader().scan(from, nil, visit)
+}
+
+// recordReader reads records without the machine, and so on any goroutine.
+type recordReader struct {
+	space   kv.Reader
+	patched bool // some record has a patch
+}
+
+func (m *machine) recordReader() recordReader { return recordReader{m.space, m.state.Patches > 0} }
+
+// scan stops before a key, unless that is nil.
+func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *wire.Stored) bool) {
 	var stored wire.Stored
-	m.space.Scan(append([]byte{recordPrefix}, from...), []byte{recordPrefix + 1}, false, func(key, value []byte) bool {
-		m.decodeRecord(&stored, key[1:], value)
+	end := []byte{recordPrefix + 1}
+	if before != nil {
+		end = append([]byte{recordPrefix}, before...)
+	}
+	r.space.Scan(append([]byte{recordPrefix}, from...), end, false, func(key, value []byte) bool {
+		r.decode(&stored, key[1:], value)
 		return visit(key[1:], &stored)
 	})
 }
 
-// decodeRecord makes a record of a row that a scan has found.
-func (m *machine) decodeRecord(stored *wire.Stored, key, row []byte) {
+// decode makes a record of a row that a scan has found.
+func (r recordReader) decode(stored *wire.Stored, key, row []byte) {
 	*stored = wire.Stored{}
 	wire.MustReread(stored, row)
-	if m.mayHavePatch(stored) {
-		applyPatch(stored, m.space.Get(m.rowKey(patchPrefix, key)))
+	if stored.Patchable && r.patched {
+		applyPatch(stored, r.space.Get(append([]byte{patchPrefix}, key...)))
 	}
 }
 

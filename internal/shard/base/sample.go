@@ -28,7 +28,7 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 				return false
 			}
 			var stored wire.Stored
-			l.decodeRecord(&stored, key[1:], value)
+			l.recordReader().decode(&stored, key[1:], value)
 			if entry, ok, _ := x.Entry(stored.Record, key[1:]); ok {
 				counts[string(valueOf(entry))]++
 				reply.Entries++

@@ -211,6 +211,10 @@ func (t *term) Number() api.Term            { return t.number }
 func (t *term) View() *topology.View        { return t.nodes[0].view }
 func (t *term) Background(job func(func())) { job(func() {}) }
 
+func (*term) Spare() float64 { return 1 }
+
+func (*term) ReadAside(func(kv.Reader), func()) { panic("the catalog reads nothing aside") }
+
 // The catalog asks nothing about its own disks.
 func (t *term) CrashVector() []*wire.Incarnation          { return nil }
 func (t *term) MajorityGivenUp() bool                     { return false }

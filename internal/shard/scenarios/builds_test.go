@@ -365,3 +365,36 @@ func TestAnIndexThatHasFallenOffTwoChangeLogsStopsFetching(t *testing.T) {
 	s.Run(time.Second)
 	s.expect(len(first) > 1 && again.Count() == 0, "of %d sources, it still fetches from %d", len(first), again.Count())
 }
+
+// joining begins a second build while the first is half way through its scan.
+func joining(t *testing.T) (s *scenario, first, second build, ids []string, carried func() int) {
+	s, first, ids, carried = scanning(t)
+	s.RunUntil(func() bool { return carried() >= len(ids)/2 })
+	held := s.Hold(sent(chunk))
+	held.Await()
+	second = s.startBuild(fourShards())
+	s.Run(time.Second)
+	held.Release()
+	return s, first, second, ids, carried
+}
+
+func TestABuildJoinsAScanUnderWayAndThenTakesWhatItMissed(t *testing.T) {
+	s, first, second, ids, carried := joining(t)
+	s.RunUntil(first.covered)
+	s.expect(carried() > len(ids) && !second.covered(), "%d entries were sent by the end of the first build", carried())
+	second.finish().list().shows(ids...)
+	s.expect(carried() == 2*len(ids), "%d entries were sent for %d records", carried(), len(ids))
+}
+
+func TestABuildThatCannotDeliverLeavesTheScanThatItShared(t *testing.T) {
+	s, first, second, ids, _ := joining(t)
+	away := s.Hold(func(step *shardtest.Step) bool { return sent(chunk)(step) && step.To != first.Ranges[0].Shard })
+	began := s.Now()
+	s.RunUntil(first.covered)
+	s.expect(s.Now()-began < 5*time.Second, "the first build took %v", s.Now()-began)
+	for _, r := range first.table.Ranges {
+		s.Shard(r.Shard).FailOver()
+	}
+	away.Release()
+	second.finish().list().shows(ids...)
+}

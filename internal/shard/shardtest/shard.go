@@ -336,3 +336,10 @@ func (t *term) queueIfLeading(step *Step) {
 }
 
 func (t *term) Background(job func(finish func())) { t.After(0, func() { job(func() {}) }) }
+
+func (t *term) Spare() float64 { return 1 }
+
+func (t *term) ReadAside(read func(kv.Reader), done func()) {
+	read(t.leader.space)
+	t.After(0, done)
+}

@@ -2,12 +2,18 @@ package sched
 
 import "time"
 
+// Background work gets what clients leave over, and the measure of that is how many of their requests are open.
+// By Little's law this is their rate times their wait. So it is below one under a trickle, whatever the machine, and it
+// grows with the load and with anything that makes requests slower: the lane, a disk, a follower, or the background work itself.
+// A lane keeps the product of its open requests and its running jobs constant. journal/backfill.md has the measurements.
+
 const (
-	// idleJobs run at once on a lane that has no clients.
+	// idleJobs run at once on a lane that has up to one request open.
 	idleJobs = 3
-	// With clients, one job runs at a time, and then the lane rests this many
-	// times as long as the job took. A job's time includes its waits for other
-	// nodes, so the pace falls when any of them is busy.
+	// Each count of open requests has this weight in their average.
+	countWeight = 0.2
+	// To run less than one job, a lane rests after each, at most this many times as long as the
+	// job took. A job's time includes its waits for other nodes, so the pace falls when any of them is busy.
 	restFactor = 24
 	maxRest    = 2 * time.Second
 	// A lane has clients if it served this many requests in the last window.
@@ -21,6 +27,7 @@ type pacer struct {
 	waiting []func(finish func())
 	running int
 	held    bool
+	open    float64 // clients' requests, on average
 
 	requests    int
 	windowStart time.Duration
@@ -50,17 +57,24 @@ func (l *Lane) Foreground(account uint64) {
 // RestAfter returns how long an account should wait between two pieces of bulk work, the first of
 // which took some time. It is zero unless the lane has lately served clients of other accounts.
 func (l *Lane) RestAfter(account uint64, took time.Duration) time.Duration {
-	if account == l.lastAccount && l.Now()-l.switchedAt >= busyWindow {
-		return 0
-	}
-	return l.rest(took)
-}
-
-func (l *Lane) rest(took time.Duration) time.Duration {
-	if l.Now() >= l.busyUntil {
+	if account == l.lastAccount && l.Now()-l.switchedAt >= busyWindow || l.Now() >= l.busyUntil {
 		return 0
 	}
 	return min(took*restFactor, maxRest)
+}
+
+// CountClients takes the number of clients' requests that are open. Call it at a steady pace.
+func (l *Lane) CountClients(open int) {
+	l.open += (float64(open) - l.open) * countWeight
+	l.startJobs()
+}
+
+// Spare returns how many background jobs the lane runs at once, on average.
+func (l *Lane) Spare() float64 { return max(idleJobs/max(l.open, 1), 1.0/(restFactor+1)) }
+
+// rest returns the pause that follows a job.
+func (l *Lane) rest(took time.Duration) time.Duration {
+	return min(time.Duration(float64(took)*max(1/l.Spare()-1, 0)), maxRest)
 }
 
 // Background runs job when the lane can spare the time. The job must call finish once.
@@ -78,7 +92,7 @@ func (l *Lane) HoldBackground(hold bool) {
 }
 
 func (l *Lane) startJobs() {
-	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.Now() >= l.busyUntil) {
+	for !l.held && len(l.waiting) > 0 && float64(l.running) < l.Spare() {
 		job, start := l.waiting[0], l.Now()
 		l.waiting = l.waiting[1:]
 		l.running++

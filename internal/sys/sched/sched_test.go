@@ -86,15 +86,25 @@ func TestBackgroundWorkYieldsToClients(t *testing.T) {
 	after(0, idleJobs)
 
 	const took = 10 * time.Millisecond
-	for range busyRequests {
-		d.Foreground(1)
-	}
+	d.CountClients(1000)
 	after(took, idleJobs)
 	for _, finish := range running {
 		finish()
 	}
 	after(restFactor*took-1, idleJobs)
 	after(1, idleJobs+1)
+}
+
+func TestBackgroundWorkGetsLessAsMoreRequestsAreOpen(t *testing.T) {
+	for open, want := range map[int]float64{0: idleJobs, 1: idleJobs, 3: 1, 12: 0.25, 1000: 0.04} {
+		d := newDiary()
+		for range 100 {
+			d.CountClients(open)
+		}
+		if got := d.Spare(); got < 0.99*want || got > 1.01*want {
+			t.Errorf("with %d requests open, %v jobs run, want %v", open, got, want)
+		}
+	}
 }
 
 func TestBulkWorkRestsOnlyWhileTheLaneServesAnotherAccount(t *testing.T) {

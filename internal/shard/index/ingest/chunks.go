@@ -12,14 +12,12 @@ import (
 // others do. So a shard paces them all. It counts the time in which any chunk is
 // on its way through the log, which grows when the leader, a follower or the
 // network is busy, and gives each source a time for its next chunk such that
-// this is a fixed share of all time, however many sources there are.
+// this is a given share of all time, however many sources there are.
 
 const (
-	// Chunks may keep the log busy for this percentage of the time: while the table
-	// is being written to, and while it is not but may still be read.
-	inUsePercent = 25
-	quietPercent = 75
-	inUseFor     = time.Second
+	// Chunks may keep the log busy for this share of the time, and for less if the lane
+	// cannot spare a whole job. With all of it they would queue without bound.
+	maxShare = 0.75
 	// A longer wait was a fault, and says nothing of what a chunk costs.
 	maxChunkCost = 250 * time.Millisecond
 )
@@ -29,8 +27,6 @@ type pace struct {
 	open    int           // chunks that are proposed and not yet applied
 	counted time.Duration // their time has been counted up to here
 	freeAt  time.Duration // when the pauses handed out so far are over
-	// Some source's log has grown lately, whether or not that changed this shard.
-	inUseUntil time.Duration
 }
 
 func (p *pace) begin(now time.Duration) {
@@ -41,15 +37,11 @@ func (p *pace) begin(now time.Duration) {
 }
 
 // end returns how long the chunk's source should wait.
-func (p *pace) end(now time.Duration) time.Duration {
+func (p *pace) end(now time.Duration, share float64) time.Duration {
 	cost := min(now-p.counted, maxChunkCost)
 	p.open--
 	p.counted = now
-	percent := time.Duration(quietPercent)
-	if now < p.inUseUntil {
-		percent = inUsePercent
-	}
-	p.freeAt = max(p.freeAt, now-cost) + cost*100/percent
+	p.freeAt = max(p.freeAt, now-cost) + time.Duration(float64(cost)/share)
 	return p.freeAt - now
 }
 
@@ -58,7 +50,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk)
 	in.pace.begin(in.term.Now())
 	in.log.Propose(&wire.IndexCommand{Source: uint32(source), Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
-		pause := in.pace.end(in.term.Now())
+		pause := in.pace.end(in.term.Now(), maxShare*min(in.term.Spare(), 1))
 		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source)}}})
 		if chunk.Done {
 			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.

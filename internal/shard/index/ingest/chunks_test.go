@@ -8,8 +8,9 @@ import (
 
 func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
 	const cost, length = 2 * time.Millisecond, time.Minute
+	const inUsePercent = 25
 	for _, sources := range []int{1, 30, 3000} {
-		p := pace{inUseUntil: 2 * length}
+		var p pace
 		var now, busy time.Duration
 		due := make([]time.Duration, sources)
 		for now < length {
@@ -19,7 +20,7 @@ func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
 			if now += cost; now > length/2 {
 				busy += cost
 			}
-			due[next] = now + p.end(now)
+			due[next] = now + p.end(now, inUsePercent/100.0)
 		}
 		if percent := int(100 * busy / (length / 2)); percent < inUsePercent-2 || percent > inUsePercent+2 {
 			t.Errorf("%d sources took %d%% of the time", sources, percent)

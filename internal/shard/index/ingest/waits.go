@@ -137,10 +137,7 @@ func (s *source) dropAbandonedWaits() {
 
 // advance notes that a source's changes are visible up to an LSN, and wakes whoever waited for that.
 func (in *Ingester) advance(s *source, lsn api.LSN, fetched *fetchTime) {
-	if lsn > s.visible {
-		s.visible = lsn
-		in.pace.inUseUntil = in.queue.tickedAt + inUseFor
-	}
+	s.visible = max(s.visible, lsn)
 	if fetched != nil {
 		in.prove(s, fetched)
 	}

@@ -44,9 +44,13 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	}
 	m.saved.Receipts[source]++
 	m.noteChunkAhead(source, chunk.ReadAt)
-	overtaken := m.recentWritesOf(source).noteChunk(chunk)
+	recent := m.recentWritesOf(source)
+	overtaken := recent.overtaking(chunk)
+	var put wire.Mutation
 	for _, e := range chunk.Entries {
-		m.mutate(source, e, overtaken(e.Key))
+		wire.ReadChunkEntry(&put, e)
+		recent.forgotten = max(recent.forgotten, put.Version)
+		m.mutate(source, &put, overtaken(put.Key))
 	}
 	if chunk.Done {
 		m.saved.ScanEnds[source] = chunk.Lsn + 1
@@ -77,8 +81,8 @@ func (r *recentWrites) noteChange(change *wire.Mutation) {
 	r.writes = append(r.writes, recentWrite{change.Version, schema.Hash(change.Key)})
 }
 
-// noteChunk returns a test for which of a chunk's keys may have something newer.
-func (r *recentWrites) noteChunk(chunk *wire.Chunk) (overtaken func(key []byte) bool) {
+// overtaking returns a test for which of a chunk's keys may have something newer.
+func (r *recentWrites) overtaking(chunk *wire.Chunk) (overtaken func(key []byte) bool) {
 	var later []uint64
 	for _, w := range r.writes {
 		if w.version > chunk.Lsn {
@@ -86,9 +90,6 @@ func (r *recentWrites) noteChunk(chunk *wire.Chunk) (overtaken func(key []byte) 
 		}
 	}
 	unknown := r.forgotten > chunk.Lsn
-	for _, e := range chunk.Entries {
-		r.forgotten = max(r.forgotten, e.Version)
-	}
 	return func(key []byte) bool { return unknown || later != nil && slices.Contains(later, schema.Hash(key)) }
 }
 

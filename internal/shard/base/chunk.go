@@ -1,0 +1,219 @@
+package base
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A chunk is read off the lane, and then delivered to each of its builds: one part for each index shard.
+//
+// With the cursor goes each destination's receipt, which counts the chunks that it has logged. The next chunk
+// shows it that receipt, so one that has been restored from an older backup than this shard knows that it has a gap.
+//
+// An unindexable record is logged with the cursor, so no later leader forgets it. The scan
+// goes on, to list the others, but never tells the destinations that it is done. So the
+// index cannot become ready, whenever the catalog hears of the record and fails the build.
+
+const (
+	// A chunk is read in slices of this many records, since a thread that keeps its CPU for long makes others wait.
+	sliceRows     = 512
+	maxChunkBytes = 1 << 20 // for each build
+	// A destination applies its part in one go, so no part has more entries than this.
+	maxPartEntries = 512
+	// Further parts wait while so many entries are on their way, for each job that the lane can spare.
+	// All parts at once would stop every lane of a small cluster at the same moment.
+	entriesInFlight = 1024
+	chunkTimeout    = 3 * time.Second
+)
+
+// chunk is one step of a scan. While a slice is being read, only that goroutine touches it.
+type chunk struct {
+	table      *api.Table
+	deliveries []*delivery
+	lsn        api.LSN // when the first slice was read
+	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
+	cursor, limit []byte
+	rows          int
+
+	read  int
+	full  bool
+	atEnd bool // of the shard, or at the limit
+}
+
+// delivery is one build's share of a chunk.
+type delivery struct {
+	build    *build
+	progress *wire.Scan
+	parts    map[api.ShardID][]chunkEntry
+	size     int
+	buffer   []byte // has room for further entries
+
+	failed bool
+	nextAt time.Duration // when its destinations want more
+}
+
+type chunkEntry struct{ key, encoded []byte }
+
+func (c *chunk) include(b *build) {
+	progress := b.scan.CloneVT()
+	if !begun(progress) {
+		progress.Origin, progress.Cursor = c.cursor, c.cursor
+	}
+	if wrapped(progress) && (c.limit == nil || bytes.Compare(progress.Origin, c.limit) < 0) {
+		c.limit = progress.Origin
+	}
+	c.deliveries = append(c.deliveries, &delivery{build: b, progress: progress, parts: map[api.ShardID][]chunkEntry{}})
+}
+
+func (l *leader) readChunk(c *chunk, done func()) {
+	patched := l.state.Patches > 0
+	l.term.ReadAside(func(space kv.Reader) { c.readSlice(recordReader{space, patched}) }, func() {
+		if c.full || c.atEnd {
+			done()
+		} else {
+			l.readChunk(c, done)
+		}
+	})
+}
+
+func (c *chunk) readSlice(records recordReader) {
+	sliceEnd, next := c.read+sliceRows, c.limit
+	c.atEnd = true
+	records.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
+		if c.full || c.read == sliceEnd {
+			next, c.atEnd = bytes.Clone(key), false
+			return false
+		}
+		c.read++
+		c.full = c.read == c.rows
+		for _, d := range c.deliveries {
+			c.full = d.add(c.table, key, stored) || c.full
+		}
+		return true
+	})
+	c.cursor = next
+}
+
+// add takes a record's entry, if it has one, and reports whether there is no room for another.
+func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
+	e, ok, unindexable := d.build.entry(stored.Record, key)
+	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
+		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
+	}
+	if !ok {
+		return false
+	}
+	const headerBytes, bufferBytes = 16, 8 << 10
+	if need := headerBytes + len(e.Key) + len(e.Fields); cap(d.buffer) < need {
+		d.buffer = make([]byte, 0, max(need, bufferBytes))
+	}
+	encoded := wire.AppendChunkEntry(d.buffer, &wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
+	d.buffer, d.size = encoded[len(encoded):], d.size+len(encoded)
+	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
+	part := append(d.parts[to], chunkEntry{e.Key, encoded})
+	d.parts[to] = part
+	return len(part) == maxPartEntries || d.size >= maxChunkBytes
+}
+
+// part sorts the entries, which spares each of three replicas the work.
+func (d *delivery) part(to api.ShardID) [][]byte {
+	entries := d.parts[to]
+	slices.SortFunc(entries, func(a, b chunkEntry) int { return bytes.Compare(a.key, b.key) })
+	encoded := make([][]byte, len(entries))
+	for i, e := range entries {
+		encoded[i] = e.encoded
+	}
+	return encoded
+}
+
+// deliverChunk calls done once each build has either logged its progress or failed.
+func (l *leader) deliverChunk(c *chunk, done func()) {
+	left := len(c.deliveries)
+	for _, d := range c.deliveries {
+		l.deliver(c, d, func() {
+			if left--; left == 0 {
+				done()
+			}
+		})
+	}
+}
+
+func (l *leader) deliver(c *chunk, d *delivery, done func()) {
+	progress := d.progress
+	progress.Cursor = c.cursor
+	progress.Rows += uint64(c.read)
+	// At the end of the shard the cursor is nil, and so is the origin of a build that began at its start.
+	progress.Done = c.atEnd && bytes.Equal(c.cursor, progress.Origin)
+	logProgress := func() {
+		if progress.Done {
+			progress.Origin, progress.Cursor, progress.Receipts = nil, nil, nil
+		}
+		l.propose(&wire.BaseCommand{Scanned: progress}, func(any) { done() })
+	}
+	l.sendParts(d, func(to api.ShardID) *wire.Chunk { return &wire.Chunk{Entries: d.part(to), Lsn: c.lsn} }, done, func() {
+		failpoint.Hit("chunk-delivered")
+		if !progress.Done || len(progress.Unindexable) > 0 {
+			logProgress()
+			return
+		}
+		// Only now, with every chunk delivered, may a destination drop its tombstones.
+		lsn := l.state.Lsn
+		l.sendParts(d, func(api.ShardID) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn} }, done, func() {
+			failpoint.Hit("scan-done")
+			logProgress()
+		})
+	})
+}
+
+// sendParts calls delivered once every destination has logged its part.
+// Otherwise it calls failed, and the build's scan starts again from its logged cursor.
+func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) *wire.Chunk, failed, delivered func()) {
+	// Each chunk starts at another destination, or all sources would call on the same ones together.
+	ranges := d.build.Ranges
+	first := l.term.Rand().IntN(len(ranges))
+	unsent := slices.Concat(ranges[first:], ranges[:first])
+	if len(d.progress.Receipts) == 0 {
+		d.progress.Receipts = make([]uint64, len(ranges))
+	}
+	readAt := l.position()
+	waiting, entries := 0, 0 // the parts that are on their way, and their entries
+	var send func()
+	send = func() {
+		for ; len(unsent) > 0 && float64(entries) < entriesInFlight*l.term.Spare() && !d.failed; unsent = unsent[1:] {
+			part := partFor(unsent[0].Shard)
+			if !part.Done && len(part.Entries) == 0 {
+				continue
+			}
+			receipt := &d.progress.Receipts[topology.Locate(ranges, unsent[0].Start)]
+			part.Receipt = *receipt
+			part.ReadAt = readAt
+			waiting++
+			entries += len(part.Entries)
+			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
+				waiting--
+				entries -= len(part.Entries)
+				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
+				d.failed = d.failed || reply.Error != nil
+				d.nextAt = max(d.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
+				send()
+			})
+		}
+		switch {
+		case waiting > 0:
+		case d.failed:
+			failed()
+		default:
+			delivered()
+		}
+	}
+	send()
+}

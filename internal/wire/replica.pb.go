@@ -1309,15 +1309,17 @@ func (x *RejoinAnswer) GetCurrent() bool {
 }
 
 type SnapshotChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term          api.Term               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Transfer      uint64                 `protobuf:"fixed64,4,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
-	Last          bool                   `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To       api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term     api.Term               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Transfer uint64                 `protobuf:"fixed64,4,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Sequence uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The first chunk has only this: the state's Applied.
+	Position []byte `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// In order. Either all of them have pairs, or all have digests and adjoin.
+	Blocks        []*SnapshotBlock `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Last          bool             `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,16 +1389,16 @@ func (x *SnapshotChunk) GetSequence() uint64 {
 	return 0
 }
 
-func (x *SnapshotChunk) GetKeys() [][]byte {
+func (x *SnapshotChunk) GetPosition() []byte {
 	if x != nil {
-		return x.Keys
+		return x.Position
 	}
 	return nil
 }
 
-func (x *SnapshotChunk) GetValues() [][]byte {
+func (x *SnapshotChunk) GetBlocks() []*SnapshotBlock {
 	if x != nil {
-		return x.Values
+		return x.Blocks
 	}
 	return nil
 }
@@ -1408,18 +1410,92 @@ func (x *SnapshotChunk) GetLast() bool {
 	return false
 }
 
+// SnapshotBlock is all that a state has in a range of keys, or a digest of that.
+type SnapshotBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty at the end of the space.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Pairs         []byte `protobuf:"bytes,3,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotBlock) Reset() {
+	*x = SnapshotBlock{}
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotBlock) ProtoMessage() {}
+
+func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
+func (*SnapshotBlock) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SnapshotBlock) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SnapshotBlock) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SnapshotBlock) GetPairs() []byte {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+func (x *SnapshotBlock) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type SnapshotAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transfer      uint64                 `protobuf:"fixed64,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Refused       bool                   `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Transfer uint64                 `protobuf:"fixed64,1,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Refused  bool                   `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// For the first chunk: earlier transfers have left keys up to this one.
+	HeldThrough []byte `protobuf:"bytes,4,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
+	// For digests: a bit for each block that has to be sent.
+	Differing     uint64 `protobuf:"fixed64,5,opt,name=differing,proto3" json:"differing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1507,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1520,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1466,6 +1542,20 @@ func (x *SnapshotAck) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *SnapshotAck) GetHeldThrough() []byte {
+	if x != nil {
+		return x.HeldThrough
+	}
+	return nil
+}
+
+func (x *SnapshotAck) GetDiffering() uint64 {
+	if x != nil {
+		return x.Differing
+	}
+	return 0
 }
 
 // PeerHeartbeat passes between nodes that share a shard.
@@ -1498,7 +1588,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1600,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1613,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -1723,20 +1813,27 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
 	"\n" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
-	"\acurrent\x18\f \x01(\bR\acurrent\"\xe7\x01\n" +
+	"\acurrent\x18\f \x01(\bR\acurrent\"\x8f\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
 	"\x04term\x18\x03 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
 	"\btransfer\x18\x04 \x01(\x06R\btransfer\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\a \x03(\fR\x06values\x12\x12\n" +
-	"\x04last\x18\b \x01(\bR\x04last\"_\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\fR\bposition\x126\n" +
+	"\x06blocks\x18\a \x03(\v2\x1e.ledgerline.wire.SnapshotBlockR\x06blocks\x12\x12\n" +
+	"\x04last\x18\b \x01(\bR\x04last\"e\n" +
+	"\rSnapshotBlock\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
+	"\x05pairs\x18\x03 \x01(\fR\x05pairs\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xa0\x01\n" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xba\x02\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
+	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
+	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\"\xba\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -1764,7 +1861,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
@@ -1783,23 +1880,24 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*RejoinQuery)(nil),     // 14: ledgerline.wire.RejoinQuery
 	(*RejoinAnswer)(nil),    // 15: ledgerline.wire.RejoinAnswer
 	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),     // 17: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 18: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 19: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 20: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 21: ledgerline.v1.Shard.Kind
-	(api.Disk_State)(0),     // 22: ledgerline.v1.Disk.State
+	(*SnapshotBlock)(nil),   // 17: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 18: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 19: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 20: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 21: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 22: ledgerline.v1.Shard.Kind
+	(api.Disk_State)(0),     // 23: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	19, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	19, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	19, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	19, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	20, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	20, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	20, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	20, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	5,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	20, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	21, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	21, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	22, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
@@ -1811,12 +1909,13 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	5,  // 17: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
 	6,  // 18: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	9,  // 19: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	22, // 20: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 20: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	23, // 21: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1830,7 +1929,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

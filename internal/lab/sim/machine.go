@@ -197,6 +197,7 @@ func (m *machine) start(run uint64) {
 		Postpone:           p.postpone,
 		Applying:           p.applying,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
+		SnapshotChunkGap:   4 * time.Millisecond,
 		Checks:             m.checks,
 		Seed:               m.rand.Uint64() | 1,
 		Offload:            func(work func()) { p.later(m.diskLatency(), work) },

@@ -20,7 +20,7 @@ const (
 func rebuilding(t *testing.T, seed uint64) (w *world, leader, target *machine) {
 	w = &world{schedule: newSchedule(seed, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
-		retainBytes: 24 << 10, snapshotChunkBytes: 4 << 10,
+		retainBytes: 24 << 10, snapshotChunkBytes: 4 << 10, patchBytes: 1 << 20, // Every write logs its whole record.
 	}}
 	t.Cleanup(func() {
 		if w.err != nil {
@@ -121,5 +121,21 @@ func TestASlowRebuildKeepsAtMostTwiceWhatItHasSent(t *testing.T) {
 				w.fail("the leader stores %d bytes for a shard of %d, of which the follower has %d", stored, rebuiltBytes, taken)
 			}
 		}
+	}
+}
+
+// The writes go through the records in turn, so some of what the follower has is out of date by the time there is a new leader.
+func TestARebuildResumesAfterItsSenderHasCrashed(t *testing.T) {
+	for seed := range uint64(3) {
+		w, leader, target := rebuilding(t, seed)
+		w.sleep(time.Second)
+		held := target.storedBytes()
+		leader.keepDown(time.Second, false)
+		for range 10 {
+			if w.sleep(time.Second / 2); held < rebuiltBytes/2 || held >= rebuiltBytes || target.storedBytes() < held*9/10 {
+				w.fail("the follower had %d bytes, and now has %d", held, target.storedBytes())
+			}
+		}
+		w.settle("under writes")
 	}
 }

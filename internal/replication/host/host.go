@@ -96,8 +96,9 @@ type Config struct {
 	Clock   sched.Clock
 	Seed    uint64
 	Offload func(work func())
-	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks.
+	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks, and SnapshotChunkGap raised, to make those take time.
 	SnapshotChunkBytes int
+	SnapshotChunkGap   time.Duration
 	// Postpone, if set, is the sched.Loop's.
 	Postpone func() bool
 	// Applying, if set, sees each entry before it is applied.

@@ -121,7 +121,7 @@ func (t *term) move(now time.Duration) {
 		// A hand-over that failed has cost this term its lease, so then any successor will do.
 		next := facts.Successor()
 		wanted := next != nil && (next.Node == facts.Plan.PreferredLeader || t.lease.Missed(now))
-		if wanted && t.settled(next.Node, now) && t.snapshots.Idle() { // A new leader would have to begin a snapshot again.
+		if wanted && t.settled(next.Node, now) && t.snapshots.Idle() { // A new leader would have to compare all that has been sent.
 			t.handOver(now, next)
 		}
 	case m.Replica == t.r.id:

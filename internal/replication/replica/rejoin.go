@@ -236,7 +236,7 @@ func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
 	r.storeRejoin()
 	r.publishTerm()
 	if !r.rejoin.InRaft() || slices.Contains(fenced, r.incoming.From()) {
-		r.incoming.Abandon()
+		r.incoming.BreakOff()
 	}
 	switch phase := r.rejoin.Phase(); {
 	case phase == rejoin.Recovering:

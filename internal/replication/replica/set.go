@@ -81,8 +81,9 @@ type Site struct {
 	CutOff func() bool
 	// ClusterTime is that of shard.Env.
 	ClusterTime func() time.Time
-	// ChunkBytes is the size of a snapshot's pieces.
+	// ChunkBytes is the size of a snapshot's pieces, and ChunkGap the least time between two.
 	ChunkBytes int
+	ChunkGap   time.Duration
 	Checks     consistency.Options
 	// Applying, if set, sees each entry before it is applied.
 	Applying func(shard api.ShardID, replica api.ReplicaID, e *raftpb.Entry)
@@ -132,7 +133,7 @@ type Set struct {
 func NewSet(site Site) *Set {
 	s := &Set{Site: site, byShard: map[api.ShardID]*replica{}}
 	s.snapshots = snapshot.Site{
-		Lane: s.Lane, Engine: s.Engine, ChunkBytes: s.ChunkBytes, PositionKey: appliedKey,
+		Lane: s.Lane, Engine: s.Engine, ChunkBytes: s.ChunkBytes, ChunkGap: s.ChunkGap, PositionKey: appliedKey,
 		NewSpace: s.newSpace, DropSpace: s.dropAfterSync, HasRoom: s.roomForSnapshot,
 	}
 	s.checks = consistency.Site{Options: s.Checks, Lane: s.Lane, Counters: &s.Counters.Checks}

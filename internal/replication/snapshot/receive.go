@@ -11,22 +11,43 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
+// keepFor is how long part of a snapshot waits for another sender. It allows for a leader's node to restart.
+const keepFor = 10 * time.Minute
+
 // Receiver takes one replica's snapshots, one at a time.
 type Receiver struct {
-	site     *Site
+	site *Site
+	// A copy outlasts the transfers that break off. There is no transfer without one.
+	copy     *partialCopy
 	incoming *incoming
+}
+
+// partialCopy is a space that is being filled. While it is being written, only that goroutine may touch the fields from filler on.
+type partialCopy struct {
+	space   uint64
+	heardAt time.Duration
+	writing bool
+	whole   bool // it has its position, and so must not change any more
+
+	filler kv.Filler
+	// last is the greatest key that was ever added.
+	last []byte
+	// held reads what earlier transfers have left, all of which is at or below heldThrough.
+	held        kv.Reader
+	heldThrough []byte
 }
 
 type incoming struct {
 	id       uint64
 	from     api.ReplicaID
-	space    uint64
-	filler   kv.Filler
 	position []byte // the value of the PositionKey
-	sequence uint64 // of the next chunk
-	heardAt  time.Duration
-	writing  bool
-	whole    bool
+	ack      func(*wire.SnapshotAck)
+	offer    func(position []byte)
+
+	next uint64 // the sequence of the first chunk that is not yet written
+	// By sequence: the chunks from that one on that have come, and the answers to those before it.
+	waiting [window]*wire.SnapshotChunk
+	answers [window]*wire.SnapshotAck
 }
 
 // NewReceiver makes a receiver that has been sent nothing yet.
@@ -36,65 +57,119 @@ func NewReceiver(site *Site) *Receiver { return &Receiver{site: site} }
 // with the state's position. Unless offer calls Take, the snapshot is thrown away.
 func (r *Receiver) Receive(chunk *wire.SnapshotChunk, ack func(*wire.SnapshotAck), offer func(position []byte)) {
 	if chunk.Sequence == 0 && (r.incoming == nil || r.incoming.id != chunk.Transfer) {
-		r.Abandon()
-		space := r.site.NewSpace()
-		r.incoming = &incoming{id: chunk.Transfer, from: chunk.From, space: space, filler: r.site.Engine.Fill(space)}
+		if r.copy == nil {
+			space := r.site.NewSpace()
+			r.copy = &partialCopy{space: space, filler: r.site.Engine.Fill(space)}
+		}
+		r.copy.heardAt = r.site.Lane.Now()
+		r.incoming = &incoming{id: chunk.Transfer, from: chunk.From, position: chunk.Position, ack: ack, offer: offer}
 	}
-	answer := &wire.SnapshotAck{Transfer: chunk.Transfer, Sequence: chunk.Sequence}
-	switch in := r.incoming; {
+	switch in, slot := r.incoming, chunk.Sequence%window; {
 	case in == nil || in.id != chunk.Transfer:
-		answer.Refused = true
-		ack(answer)
-	case chunk.Sequence < in.sequence:
-		ack(answer)
-	case in.writing, !r.site.HasRoom():
-		// The sender repeats the chunk, and in the end gives up.
-	default:
-		r.write(in, chunk, func() {
-			if chunk.Last {
-				failpoint.Hit("snapshot-staged")
-				offer(in.position)
-				r.Abandon()
-			}
-			ack(answer)
-		})
+		ack(&wire.SnapshotAck{Transfer: chunk.Transfer, Sequence: chunk.Sequence, Refused: true})
+	case chunk.Sequence < in.next:
+		ack(in.answers[slot])
+	case chunk.Sequence < in.next+window && r.site.HasRoom(): // Otherwise the sender repeats the chunk, and in the end gives up.
+		in.waiting[slot] = chunk
+		r.writeNext()
 	}
 }
 
-// write holds the position back until all else is durable, for that is what makes a space pass for a state.
-func (r *Receiver) write(in *incoming, chunk *wire.SnapshotChunk, done func()) {
-	in.writing, in.heardAt = true, r.site.Lane.Now()
-	r.site.Lane.Offload(func() {
-		for i, key := range chunk.Keys {
-			if bytes.Equal(key, r.site.PositionKey) {
-				in.position = bytes.Clone(chunk.Values[i])
-			} else {
-				in.filler.Add(key, chunk.Values[i])
-			}
-		}
-		if chunk.Last {
-			in.filler.Flush()
-			in.filler.Add(r.site.PositionKey, in.position)
-			in.filler.Flush()
+// writeNext takes half a window at most, so that the other half is on its way meanwhile.
+func (r *Receiver) writeNext() {
+	c, in := r.copy, r.incoming
+	if in == nil || c.writing {
+		return
+	}
+	var chunks []*wire.SnapshotChunk
+	for at := in.next; at < in.next+window/2 && in.waiting[at%window] != nil; at++ {
+		chunks = append(chunks, in.waiting[at%window])
+	}
+	if chunks == nil {
+		return
+	}
+	c.writing, c.whole = true, chunks[len(chunks)-1].Last
+	var answers []*wire.SnapshotAck
+	r.site.offload(&r.site.writes, func() {
+		for _, chunk := range chunks {
+			answers = append(answers, r.write(c, chunk, in.position))
 		}
 	}, func() {
-		in.writing, in.whole = false, chunk.Last
-		if r.incoming != in {
-			r.discard(in)
-			return
+		c.writing, c.heardAt = false, r.site.Lane.Now()
+		switch {
+		case r.copy != c:
+			r.discard(c)
+		case r.incoming == in:
+			r.written(in, answers)
+		case c.whole:
+			r.Abandon()
 		}
-		in.sequence++
-		done()
+		r.writeNext()
 	})
+}
+
+// write runs off the lane. It holds the position back until all else is durable, for that is what makes a space pass for a state.
+func (r *Receiver) write(c *partialCopy, chunk *wire.SnapshotChunk, position []byte) *wire.SnapshotAck {
+	answer := &wire.SnapshotAck{Transfer: chunk.Transfer, Sequence: chunk.Sequence}
+	switch {
+	case chunk.Sequence == 0:
+		c.resume(r.site.Engine)
+		answer.HeldThrough = c.heldThrough
+	case len(chunk.Blocks[0].Digest) > 0:
+		answer.Differing = compare(c.held, chunk.Blocks)
+	default:
+		for _, b := range chunk.Blocks {
+			c.replace(b)
+		}
+	}
+	if chunk.Last {
+		c.filler.Flush()
+		c.filler.Add(r.site.PositionKey, position)
+		c.filler.Flush()
+	}
+	return answer
+}
+
+// resume makes all that has come so far readable, and lets the keys start again from the lowest.
+func (c *partialCopy) resume(engine kv.Engine) {
+	if c.last != nil {
+		c.filler.Flush()
+		space := engine.Space(c.space)
+		c.held, c.heldThrough = space.Committed(), c.last
+		space.Close()
+	}
+}
+
+func (c *partialCopy) replace(b *wire.SnapshotBlock) {
+	var held kv.Reader
+	if bytes.Compare(b.Start, c.heldThrough) <= 0 {
+		held = c.held
+	}
+	if last := replace(c.filler, held, b); bytes.Compare(last, c.last) > 0 {
+		c.last = bytes.Clone(last)
+	}
+}
+
+func (r *Receiver) written(in *incoming, answers []*wire.SnapshotAck) {
+	if r.copy.whole {
+		failpoint.Hit("snapshot-staged")
+		in.offer(in.position)
+		r.Abandon()
+	}
+	for _, answer := range answers {
+		in.waiting[in.next%window], in.answers[in.next%window] = nil, answer
+		in.next++
+		in.ack(answer)
+	}
 }
 
 // Take returns the space of the snapshot that is being offered. It is the caller's from then on.
 func (r *Receiver) Take() (space uint64) {
-	in := r.incoming
-	invariant.Check(in.whole, "only a whole snapshot is installed")
-	r.incoming = nil
-	in.filler.Close()
-	return in.space
+	c := r.copy
+	invariant.Check(c.whole && !c.writing, "only a whole snapshot is installed")
+	r.copy, r.incoming = nil, nil
+	c.filler.Close()
+	return c.space
 }
 
 // From returns the replica whose snapshot is coming in, or 0.
@@ -105,22 +180,29 @@ func (r *Receiver) From() api.ReplicaID {
 	return r.incoming.from
 }
 
-// Tick gives up on a sender that has fallen silent.
+// Tick gives up on a sender that has fallen silent, and in the end on its successor.
 func (r *Receiver) Tick(now time.Duration) {
-	if in := r.incoming; in != nil && !in.writing && now-in.heardAt > chunkTimeout {
+	switch c := r.copy; {
+	case c == nil || c.writing || now-c.heardAt <= chunkTimeout:
+	case c.last == nil || now-c.heardAt > keepFor || !r.site.HasRoom():
 		r.Abandon()
+	default:
+		r.BreakOff()
 	}
 }
+
+// BreakOff takes no more from the present sender, and keeps what has come for the next.
+func (r *Receiver) BreakOff() { r.incoming = nil }
 
 // Abandon throws away what has come so far. If a write is under way, its end does that.
 func (r *Receiver) Abandon() {
-	in := r.incoming
-	r.incoming = nil
-	if in != nil && !in.writing {
-		r.discard(in)
+	c := r.copy
+	r.copy, r.incoming = nil, nil
+	if c != nil && !c.writing {
+		r.discard(c)
 	}
 }
 
-func (r *Receiver) discard(in *incoming) {
-	r.site.Lane.Offload(in.filler.Close, func() { r.site.DropSpace(in.space) })
+func (r *Receiver) discard(c *partialCopy) {
+	r.site.Lane.Offload(c.filler.Close, func() { r.site.DropSpace(c.space) })
 }

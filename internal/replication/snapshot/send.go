@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-// Chunks begin at least this far apart, which holds a transfer to about 60 MB/s.
-const chunkGap = 4 * time.Millisecond
 
 // Leader is what a Sender needs of the replica that it sends for.
 type Leader interface {
@@ -38,19 +36,36 @@ type Sender struct {
 	logs      []*CatchUpLog
 }
 
+// A transfer's first chunk has only the position, and its answer tells how far the follower's keys go. Up to there the
+// chunks are digests, and each answer that finds a difference is followed by those blocks. The rest is sent in full.
 type transfer struct {
-	id       uint64
-	to       api.ReplicaID
-	state    kv.Snapshot
-	log      *CatchUpLog
-	next     []byte              // the first key not yet read
-	sequence uint64              // of the next chunk to be read
-	sent     *wire.SnapshotChunk // not yet acknowledged
-	ahead    *wire.SnapshotChunk // read meanwhile
+	id    uint64
+	to    api.ReplicaID
+	state kv.Snapshot
+	log   *CatchUpLog
+
+	heldThrough []byte
+	next        []byte      // the first key not yet read
+	ahead       *outgoing   // read, and not yet sent
+	sent        []*outgoing // from the first that is not yet acknowledged
+	sequence    uint64      // of the next chunk to be sent
+	// window is how many may be on their way, and quickest the shortest time that one took to be acknowledged.
+	window   int
+	quickest time.Duration
+	dueAt    time.Duration
 	sentAt   time.Duration
 	ackedAt  time.Duration
 	reading  bool
+	waking   bool // a timer is set for dueAt
 	ended    bool
+}
+
+type outgoing struct {
+	*wire.SnapshotChunk
+	// withheld are the blocks of which the chunk has only digests.
+	withheld []*wire.SnapshotBlock
+	sentAt   time.Duration
+	ack      *wire.SnapshotAck
 }
 
 // NewSender makes a sender that has nothing to send yet.
@@ -65,7 +80,7 @@ func (s *Sender) Begin(to api.ReplicaID, state kv.Snapshot, index uint64, term a
 	tr := &transfer{id: s.site.Lane.Rand().Uint64(), to: to, state: state, log: s.beginLog(to, index, term), ackedAt: s.site.Lane.Now()}
 	s.transfers = append(s.transfers, tr)
 	s.site.transfers++
-	s.readChunk(tr)
+	s.send(tr, &outgoing{SnapshotChunk: &wire.SnapshotChunk{Position: state.Get(s.site.PositionKey)}})
 }
 
 // Applied takes the next entry of the shard.
@@ -81,26 +96,58 @@ func (s *Sender) Acked(ack *wire.SnapshotAck) {
 	if at < 0 {
 		return
 	}
-	switch tr := s.transfers[at]; {
-	case tr.sent == nil || ack.Sequence != tr.sent.Sequence:
+	tr := s.transfers[at]
+	at = slices.IndexFunc(tr.sent, func(o *outgoing) bool { return o.Sequence == ack.Sequence })
+	switch {
+	case at < 0:
 	case ack.Refused:
 		s.fail(tr)
-	case tr.sent.Last:
+	case tr.sent[at].Last:
 		s.leader.SnapshotEnded(tr.to, true)
 		s.end(tr)
 	default:
-		tr.sent, tr.ackedAt = nil, s.site.Lane.Now()
+		tr.sent[at].ack, tr.ackedAt = ack, s.site.Lane.Now()
+		tr.adjustWindow(tr.ackedAt - tr.sent[at].sentAt)
+		for len(tr.sent) > 0 && tr.sent[0].ack != nil { // In order, for the blocks that differ must be sent in order.
+			first := tr.sent[0]
+			tr.sent = slices.Delete(tr.sent, 0, 1)
+			s.followUp(tr, first)
+		}
 		s.sendNext(tr)
 	}
 }
 
-// Tick repeats a chunk after a short silence, which a long transfer is likely to meet, and gives up after a long one.
+// adjustWindow keeps chunks from queueing on a slow link, where Raft's messages would wait behind them.
+func (tr *transfer) adjustWindow(took time.Duration) {
+	tr.quickest = min(cmp.Or(tr.quickest, took), took)
+	if tr.window = min(tr.window+1, window); took > tr.quickest+maxQueueing {
+		tr.window = 1
+	}
+}
+
+func (s *Sender) followUp(tr *transfer, o *outgoing) {
+	if o.Sequence == 0 {
+		tr.heldThrough = o.ack.HeldThrough
+		s.readChunk(tr)
+	}
+	var differing []*wire.SnapshotBlock
+	for i, b := range o.withheld {
+		if o.ack.Differing&(1<<i) != 0 {
+			differing = append(differing, b)
+		}
+	}
+	if differing != nil {
+		s.send(tr, &outgoing{SnapshotChunk: &wire.SnapshotChunk{Blocks: differing}})
+	}
+}
+
+// Tick repeats chunks after a short silence, which a long transfer is likely to meet, and gives up after a long one.
 func (s *Sender) Tick(now time.Duration) {
 	for _, tr := range slices.Clone(s.transfers) {
 		if now-tr.ackedAt > chunkTimeout {
 			s.fail(tr)
-		} else if tr.sent != nil && now-tr.sentAt > chunkTimeout/20 {
-			s.send(tr)
+		} else if now-tr.sentAt > chunkTimeout/20 {
+			s.repeat(tr)
 		}
 	}
 	for _, log := range slices.Clone(s.logs) {
@@ -125,52 +172,68 @@ func (s *Sender) Close() {
 }
 
 func (s *Sender) readChunk(tr *transfer) {
-	chunk := &wire.SnapshotChunk{To: tr.to, Transfer: tr.id, Sequence: tr.sequence, Last: true}
 	tr.reading = true
-	tr.sequence++
-	size := 0
-	s.site.Lane.Offload(func() {
-		tr.state.Scan(tr.next, nil, false, func(key, value []byte) bool {
-			if size >= s.site.ChunkBytes {
-				tr.next, chunk.Last = bytes.Clone(key), false
-				return false
-			}
-			chunk.Keys, chunk.Values = append(chunk.Keys, bytes.Clone(key)), append(chunk.Values, bytes.Clone(value))
-			size += len(key) + len(value)
-			return true
-		})
+	o, size := &outgoing{SnapshotChunk: &wire.SnapshotChunk{}}, 0
+	compared, count := bytes.Compare(tr.next, tr.heldThrough) < 0, 1
+	if compared {
+		count = blocksPerChunk
+	}
+	s.site.offload(&s.site.reads, func() {
+		o.Blocks, size = s.site.readBlocks(tr.state, tr.next, count)
+		tr.next = o.Blocks[len(o.Blocks)-1].End
+		if o.Last = tr.next == nil; compared && !o.Last {
+			o.withheld, o.Blocks = o.Blocks, digestsOf(o.Blocks)
+		}
 	}, func() {
 		tr.reading = false
 		if tr.ended {
 			tr.state.Close()
 			return
 		}
-		tr.ahead = chunk
+		tr.ahead = o
 		tr.log.room += roomPerByteSent * uint64(size)
 		s.sendNext(tr)
 	})
 }
 
-// sendNext sends the chunk that was read ahead, once the last is acknowledged.
+// sendNext sends the chunk that was read ahead, once the window has room for it.
 func (s *Sender) sendNext(tr *transfer) {
-	if tr.ended || tr.sent != nil || tr.ahead == nil {
-		return
-	}
-	if wait := tr.sentAt + chunkGap - s.site.Lane.Now(); wait > 0 {
-		s.site.Lane.After(wait, func() { s.sendNext(tr) })
-		return
-	}
-	tr.sent, tr.ahead = tr.ahead, nil
-	s.send(tr)
-	if !tr.sent.Last {
-		s.readChunk(tr)
+	o, now := tr.ahead, s.site.Lane.Now()
+	switch {
+	case tr.ended || tr.waking || o == nil || len(tr.sent) >= max(tr.window/s.site.transfers, 1):
+	case o.withheld == nil && slices.ContainsFunc(tr.sent, func(o *outgoing) bool { return o.withheld != nil }):
+		// Lower keys may have to be sent first.
+	case now < tr.dueAt:
+		tr.waking = true
+		s.site.Lane.After(tr.dueAt-now, func() {
+			tr.waking = false
+			s.sendNext(tr)
+		})
+	default:
+		tr.ahead, tr.dueAt = nil, now+s.site.ChunkGap
+		s.send(tr, o)
+		if !o.Last {
+			s.readChunk(tr)
+		}
 	}
 }
 
-func (s *Sender) send(tr *transfer) {
-	tr.sentAt = s.site.Lane.Now()
-	s.leader.SendChunk(tr.sent)
+func (s *Sender) send(tr *transfer, o *outgoing) {
+	o.To, o.Transfer, o.Sequence = tr.to, tr.id, tr.sequence
+	tr.sequence++
+	o.sentAt = s.site.Lane.Now()
+	tr.sent, tr.sentAt = append(tr.sent, o), o.sentAt
+	s.leader.SendChunk(o.SnapshotChunk)
 	failpoint.Hit("snapshot-chunk-sent")
+}
+
+func (s *Sender) repeat(tr *transfer) {
+	tr.sentAt = s.site.Lane.Now()
+	for _, o := range tr.sent {
+		if o.ack == nil {
+			s.leader.SendChunk(o.SnapshotChunk)
+		}
+	}
 }
 
 func (s *Sender) transferTo(follower api.ReplicaID) *transfer {

@@ -1,18 +1,24 @@
 // Package snapshot copies a shard's state to a replica that is too far behind to be sent the log.
 //
-// A snapshot is a replica's whole space, sent one chunk at a time. The Receiver fills a new space
+// A snapshot is a replica's whole space, sent in order as a stream of chunks. The Receiver fills a new space
 // and flushes it. Only then does Raft hear of the snapshot, and one record in the log switches the
 // replica to that space. A crash before that record leaves an orphan, which the next start deletes.
+//
+// A transfer may break off, say by an election. The receiver keeps what it has, and the next sender begins by
+// sending only digests of small blocks of its own state, and then the blocks that differ. So the result is exactly the
+// last sender's state, whoever sent the rest and however old that was. journal/rebuild.md compares this with other ways to resume.
 //
 // It promises that a space which was not received whole never passes for a state, and that the entries
 // after a snapshot are kept for its follower even if the node's log drops them meanwhile.
 //
 //	send.go     the leader's side
 //	receive.go  the follower's side
+//	block.go    reading, comparing and writing a range of keys
 //	catchup.go  the entries that follow a snapshot
 package snapshot
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -21,16 +27,24 @@ import (
 
 const (
 	maxTransfers = 2 // for each lane
-	// Either side gives up after this long without a word. The last chunk's answer waits for a flush.
+	// A lane's transfers together have so many chunks on their way at most, and fewer once one has queued for maxQueueing.
+	window      = 4
+	maxQueueing = 25 * time.Millisecond
+	// Either side ends a transfer after this long without a word.
 	chunkTimeout = 10 * time.Second
+	// A shard that lacks a replica is more urgent than a build, so its disk work counts as this share of a
+	// background job. It never gets less than minShare of the time, or it would not outrun the shard's writes.
+	jobWeight = 0.2
+	minShare  = 0.25
 )
 
 // Site is what the senders and receivers of one lane share.
 type Site struct {
 	Lane   *sched.Lane
 	Engine kv.Engine
-	// ChunkBytes is the size of a snapshot's pieces.
+	// ChunkBytes is the size of a snapshot's pieces, and those of one transfer begin at least ChunkGap apart.
 	ChunkBytes int
+	ChunkGap   time.Duration
 	// PositionKey holds a state's position in the log. A space without it is not a state.
 	PositionKey []byte
 	// NewSpace names an unused space. DropSpace deletes one, once the log durably does not name it.
@@ -39,8 +53,40 @@ type Site struct {
 	// HasRoom reports whether the disk may take another chunk.
 	HasRoom func() bool
 
-	transfers int
+	transfers     int
+	reads, writes line
 }
 
 // Busy reports whether the lane sends as many snapshots as it may.
 func (s *Site) Busy() bool { return s.transfers >= maxTransfers }
+
+// line is disk work that is done one piece at a time, so that a rebuild of many shards takes one core for
+// each lane, and not all that there are. A transfer has one piece in it at most. The first is under way.
+type line []piece
+
+type piece struct{ work, done func() }
+
+// offload runs work off the lane when its turn comes, and then done on it.
+func (s *Site) offload(l *line, work, done func()) {
+	if *l = append(*l, piece{work, done}); len(*l) == 1 {
+		s.startFirst(l)
+	}
+}
+
+func (s *Site) startFirst(l *line) {
+	first, began := (*l)[0], s.Lane.Now()
+	next := func() {
+		if *l = slices.Delete(*l, 0, 1); len(*l) > 0 {
+			s.startFirst(l)
+		}
+	}
+	s.Lane.Offload(first.work, func() {
+		share := min(max(s.Lane.Spare()/jobWeight, minShare), 1)
+		rest := min(time.Duration(float64(s.Lane.Now()-began)*(1/share-1)), chunkTimeout/100)
+		if first.done(); rest > 0 {
+			s.Lane.After(rest, next)
+		} else {
+			next()
+		}
+	})
+}

@@ -62,7 +62,8 @@ type Snapshot interface {
 
 // Filler writes a space in bulk, for one goroutine at a time. It blocks on the disk.
 type Filler interface {
-	// Add takes keys in rising order, from one Flush to the next. Until Flush, any first part of them may be in the space.
+	// Add takes keys in rising order, from one Flush to the next. An empty value deletes its key.
+	// Until Flush, any first part of them may be in the space.
 	// An engine that damage has set back may also have only a first part of all that was ever added.
 	Add(key, value []byte)
 	// Flush returns once all that was added is in the space, and durable.

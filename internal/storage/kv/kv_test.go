@@ -81,11 +81,22 @@ func TestAFilledSpaceIsDurableOnceFlushedAndLeavesItsNeighboursAlone(t *testing.
 				abandoned.Add([]byte(key), []byte(filled[key]))
 			}
 			kept.Flush()
+			for i, key := range slices.Sorted(maps.Keys(filled)) { // A second pass deletes some, and changes some.
+				switch i % 3 {
+				case 0:
+					kept.Add([]byte(key), nil)
+					delete(filled, key)
+				case 1:
+					filled[key] = "changed"
+					kept.Add([]byte(key), []byte(filled[key]))
+				}
+			}
+			kept.Flush()
 
 			e = boot(t, r.rng)
 			for id, want := range map[uint64]contents{1: neighbour, 2: filled, 3: {}, 4: neighbour} {
 				s := e.Space(id)
-				for range 100 {
+				for range 1000 {
 					r.read(s.Committed(), want)
 				}
 			}

@@ -138,7 +138,11 @@ func (f *filler) Add(key, value []byte) {
 		panic("memkv: a filler's keys do not rise")
 	}
 	f.last = bytes.Clone(key)
-	f.tree.ReplaceOrInsert(item{f.last, bytes.Clone(value)})
+	if len(value) > 0 {
+		f.tree.ReplaceOrInsert(item{f.last, bytes.Clone(value)})
+	} else {
+		f.tree.Delete(item{key: f.last})
+	}
 	if step := f.engine.TableKeys; step > 0 && f.tree.Len()%step == 0 {
 		f.publish()
 	}

@@ -83,6 +83,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.serving.Store(true)
 	options.EnsureDefaults()
 	e.tables = options.MakeWriterOptions(len(options.Levels)-1, e.db.TableFormat())
+	e.tables.WritingToLowestLevel = false // Readers would pass over its deletes.
 	filling := cfg.FS.PathJoin(cfg.Dir, fillDir)
 	if err := errors.Join(cfg.FS.RemoveAll(filling), cfg.FS.MkdirAll(filling, 0o750)); err != nil {
 		return nil, errors.Join(e.explain(err), e.db.Close())

@@ -44,7 +44,11 @@ func (f *filler) Add(key, value []byte) {
 		f.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.tables)
 	}
 	f.key = storedKey(f.key[:0], f.id, key)
-	e.must(f.table.Set(f.key, value))
+	if len(value) > 0 {
+		e.must(f.table.Set(f.key, value))
+	} else {
+		e.must(f.table.Delete(f.key))
+	}
 	if f.table.Raw().EstimatedSize() >= uint64(cmp.Or(e.cfg.FillTableBytes, defaultFillTableBytes)) {
 		f.Flush()
 	}

@@ -1,0 +1,127 @@
+package snapshot
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A block is a range of keys, with all the pairs that a state has in it. Each key and value is behind its length.
+
+const (
+	// A chunk that is compared is cut into so many blocks, one for each bit of the answer. They are small,
+	// because under random writes a large one would nearly always differ.
+	blocksPerChunk = 64
+	// Clients choose what records hold, so the digest has to be one whose collisions nobody can find.
+	digestBytes = 16
+)
+
+func appendPair(pairs, key, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendBytes(pairs, key), value)
+}
+
+func nextPair(pairs []byte) (key, value, rest []byte) {
+	key, n := protowire.ConsumeBytes(pairs)
+	value, m := protowire.ConsumeBytes(pairs[n:])
+	return key, value, pairs[n+m:]
+}
+
+func digest(pairs []byte) []byte {
+	sum := sha256.Sum256(pairs)
+	return sum[:digestBytes]
+}
+
+// endOf returns the key before which a block ends, or nil if it runs to the end of the space.
+func endOf(b *wire.SnapshotBlock) []byte {
+	if len(b.End) == 0 {
+		return nil
+	}
+	return b.End
+}
+
+// readBlocks returns about a chunk of a state from a key on, in at most so many blocks. They leave out the position.
+func (s *Site) readBlocks(state kv.Reader, from []byte, count int) (blocks []*wire.SnapshotBlock, size int) {
+	pairs, begin := make([]byte, 0, s.ChunkBytes+s.ChunkBytes/32), 0
+	end := func(key []byte) {
+		blocks = append(blocks, &wire.SnapshotBlock{Start: from, End: key, Pairs: pairs[begin:]})
+		from, begin = key, len(pairs)
+	}
+	atEnd := true
+	state.Scan(from, nil, false, func(key, value []byte) bool {
+		if full := len(pairs) >= s.ChunkBytes; full || (len(pairs)-begin)*count >= s.ChunkBytes {
+			end(bytes.Clone(key))
+			atEnd = !full
+		}
+		if atEnd && !bytes.Equal(key, s.PositionKey) {
+			pairs = appendPair(pairs, key, value)
+		}
+		return atEnd
+	})
+	if atEnd {
+		end(nil)
+	}
+	return blocks, len(pairs)
+}
+
+// digestsOf returns the blocks with digests in place of their pairs.
+func digestsOf(blocks []*wire.SnapshotBlock) []*wire.SnapshotBlock {
+	digests := make([]*wire.SnapshotBlock, len(blocks))
+	for i, b := range blocks {
+		digests[i] = &wire.SnapshotBlock{Start: b.Start, End: b.End, Digest: digest(b.Pairs)}
+	}
+	return digests
+}
+
+// compare returns a bit for each of some adjoining blocks whose digest is not that of what a space holds there.
+func compare(held kv.Reader, blocks []*wire.SnapshotBlock) (differing uint64) {
+	var pair []byte
+	at, hash := 0, sha256.New()
+	endBlock := func() {
+		if !bytes.Equal(hash.Sum(pair[:0])[:digestBytes], blocks[at].Digest) {
+			differing |= 1 << at
+		}
+		hash.Reset()
+		at++
+	}
+	held.Scan(blocks[0].Start, endOf(blocks[len(blocks)-1]), false, func(key, value []byte) bool {
+		for at < len(blocks)-1 && bytes.Compare(key, blocks[at].End) >= 0 {
+			endBlock()
+		}
+		pair = appendPair(pair[:0], key, value)
+		hash.Write(pair)
+		return true
+	})
+	for at < len(blocks) {
+		endBlock()
+	}
+	return differing
+}
+
+// replace puts a block in the place of what a space held in its range, if it held anything. It returns the block's last key.
+func replace(filler kv.Filler, held kv.Reader, b *wire.SnapshotBlock) (last []byte) {
+	pairs := b.Pairs
+	addThrough := func(limit []byte) {
+		for len(pairs) > 0 {
+			key, value, rest := nextPair(pairs)
+			if limit != nil && bytes.Compare(key, limit) > 0 {
+				return
+			}
+			filler.Add(key, value)
+			last, pairs = key, rest
+		}
+	}
+	if held != nil {
+		held.Scan(b.Start, endOf(b), false, func(key, _ []byte) bool {
+			if addThrough(key); !bytes.Equal(key, last) {
+				filler.Add(key, nil)
+			}
+			return true
+		})
+	}
+	addThrough(nil)
+	return last
+}

@@ -6,6 +6,9 @@ machines, and each file says how far to trust its own.
 **Indexes**
 - [feeding-the-indexes](feeding-the-indexes.md): a fetch is also a subscription, and a change is shown before it is logged.
 - [marks-or-checks](marks-or-checks.md): mark a row when it leaves, without logging the mark, and keep the ends of values in memory.
+- [invalidation](invalidation.md): a close commits first, so that pages meet no marks.
+- [aggregators](aggregators.md): freshness and leases without a call for each pair of shards.
+- [follower-pages](follower-pages.md): the parts of an index shard; pages on followers, and why they were deleted.
 - [hot-values](hot-values.md): spreading, sharing a page, and relays instead of reads from followers.
 - [overload](overload.md): an allowance for each lane, back-pressure, and long outages.
 - [backfill](backfill.md): the index shards pace a build, and its chunks must not come in bursts.
@@ -37,6 +40,7 @@ machines, and each file says how far to trust its own.
 **Speed**
 - [baseline](baseline.md): the first working commit against the latest; marks against checks; what TLS costs; a lost node.
 - [wake-ups](wake-ups.md): one polling loop for each node, fewer hops for a lookup, and CPUs of its own.
+- [packets](packets.md): group commit, frames with patience, and a loop that waits in the kernel.
 - [lookups-first](lookups-first.md): where the lookups' tail came from; framed connections for clients, and lookups that overtake writes.
 - [garbage](garbage.md): the tail is threads without a CPU, so the loop and the lanes stand in for each other; fewer collections.
 - [sick-nodes](sick-nodes.md): a node that is far slower than its peers hands its leaderships over.
@@ -58,7 +62,6 @@ machines, and each file says how far to trust its own.
 - [hostile-clients](hostile-clients.md): one rule for sharing a node, and what a stranger may cost.
 
 **Testing**
-- [follower-pages](follower-pages.md): the parts of an index shard, and how a follower learns its lag.
 - [bugs](bugs.md): every bug, how it was found, and the test that now holds it.
 - [checks](checks.md): the long runs of chaos and the simulation, failed ones too.
 - [checker](checker.md): checking a history from outside.

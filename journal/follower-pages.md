@@ -61,3 +61,10 @@ Writes' p99 is still higher in all four. We know of no cause, and it should be m
 
 We asserted that a chunk has no entry newer than its LSN. It passed 250 schedules, and is false: a chunk is read in slices
 of 128 records, its LSN is that of the first, and the simulation's chunks have at most 100. Reading the base shard's code found that.
+
+## Deleted
+
+No real client could ever ask for a follower's page, and two ways to share a much-read value were one too many. We kept [relays](hot-values.md), and removed this in 607bb21; dd4d2c1 is the last commit that has it.
+We did not time the two against each other, since a count decides it. A follower trusts no row, so its page of 50 makes about 46 reads at base shards, and asks its leader for a barrier too.
+A relay makes one call to the leader for all the queries of a window. What is lost is help for a value whose queries all differ. Reads by key on followers went with it,
+and [hiding a change](invalidation.md) could not have been done with them.

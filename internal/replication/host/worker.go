@@ -49,7 +49,12 @@ func newWorker(h *Host) *worker {
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive
 	w.lane.Every(shard.TickInterval, func() {
-		w.admission.Tick(w.lane.Now(), max(w.lane.MeasureDelay(), w.replicas.DiskDelay()))
+		// Refusing cures no stall, so only a standing queue begins it. Once it has begun, the average is the steadier guide.
+		average, delay := w.lane.MeasureDelay()
+		if w.admission.Refusing() {
+			delay = average
+		}
+		w.admission.Tick(w.lane.Now(), max(delay, w.replicas.DiskDelay()))
 		w.lane.CountClients(w.admission.Open())
 		w.lane.HoldBackground(w.admission.Refusing())
 		w.caller.Tick()

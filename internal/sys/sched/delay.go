@@ -14,7 +14,9 @@ const probeInterval = 5 * time.Millisecond
 type delays struct {
 	posts, probes mean
 	probing       bool
-	last          atomic.Int64
+	// standing is the least that a probe has waited, of those that are in the mean.
+	standing time.Duration
+	last     atomic.Int64
 }
 
 type mean struct{ sum, count time.Duration }
@@ -28,17 +30,22 @@ func (m *mean) take() time.Duration {
 	return m.sum / max(m.count, 1)
 }
 
-// Delay returns what MeasureDelay last did.
+// Delay returns the average that MeasureDelay last did.
 func (l *Lane) Delay() time.Duration { return time.Duration(l.last.Load()) }
 
-// MeasureDelay returns how long work has waited for its turn, on average since it was last called.
-func (l *Lane) MeasureDelay() time.Duration {
+// MeasureDelay returns how long work has waited for its turn since it was last called: on average, and at least.
+// A machine that stalls now and then raises only the first. The second takes a queue that never drains, as in CoDel.
+func (l *Lane) MeasureDelay() (average, standing time.Duration) {
 	if !l.probing {
 		l.probe()
 	}
-	delay := max(l.posts.take(), l.probes.take())
-	l.last.Store(int64(delay))
-	return delay
+	probed := l.probes.count > 0
+	average = max(l.posts.take(), l.probes.take())
+	l.last.Store(int64(average))
+	if !probed {
+		return average, average
+	}
+	return average, l.standing
 }
 
 func (l *Lane) probe() {
@@ -46,7 +53,11 @@ func (l *Lane) probe() {
 	l.probing = due < l.busyUntil
 	if l.probing {
 		l.After(probeInterval, func() {
-			l.probes.add(l.Now()-due, 1)
+			late := l.Now() - due
+			if l.probes.count == 0 || late < l.standing {
+				l.standing = late
+			}
+			l.probes.add(late, 1)
 			l.probe()
 		})
 	}

@@ -152,8 +152,27 @@ func TestTheDelayCountsTimeWithoutACoreWhileThereAreClients(t *testing.T) {
 		}
 		d.MeasureDelay()
 		d.clock.now += away
-		if d.Turn(); d.MeasureDelay() != want {
+		d.Turn()
+		if average, _ := d.MeasureDelay(); average != want {
 			t.Errorf("with %d requests the delay is %v, want %v", clients, d.Delay(), want)
+		}
+	}
+}
+
+func TestOnlyAQueueThatNeverDrainsIsStanding(t *testing.T) {
+	const late = 20 * time.Millisecond
+	for want, waits := range map[time.Duration][]time.Duration{0: {late, 0, late}, late: {late, 2 * late}} {
+		d := newDiary()
+		for range busyRequests {
+			d.Foreground(1)
+		}
+		d.MeasureDelay()
+		for _, wait := range waits {
+			d.clock.now += probeInterval + wait
+			d.Turn()
+		}
+		if _, standing := d.MeasureDelay(); standing != want {
+			t.Errorf("after waits of %v the standing delay is %v, want %v", waits, standing, want)
 		}
 	}
 }

@@ -26,6 +26,7 @@ machines, and each file says how far to trust its own.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.
 - [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in, and how its earlier selves are kept out.
+- [absent-voters](absent-voters.md): a voter that is long absent is demoted, so that another can reboot; and where only an operator can help.
 - [access](access.md): revocation lists that pass between nodes, what a key may see, and an audit log on each node.
 - [founding](founding.md): a cluster is bootstrapped once, and its nodes find each other when all have moved.
 - [readiness](readiness.md): `/readyz` reads from a shard.

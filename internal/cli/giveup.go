@@ -14,8 +14,9 @@ const giveUpRisk = `Declares nodes lost for good, so that their shards go on wit
 left. ` + "`ledgerline status`" + ` gives this command when a shard needs it, in two cases.
 
 A machine that has rebooted cannot tell whether its disk is the latest, so it asks
-the others, and waits if one is gone. If the disks that are left are those that
-the nodes stopped with, giving up the missing node loses nothing.
+the others, and waits if one has only just gone. So does a shard that has lost a
+node while another was long absent. If the disks that are left are those that the
+nodes stopped with, giving up the missing node loses nothing.
 
 Or a shard has lost most of its copies. It then goes on with the best that is left.
 Indexes that no longer agree with their tables are rebuilt.

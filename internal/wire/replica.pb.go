@@ -436,8 +436,12 @@ type Group struct {
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The newest Shard object that a change was made by.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	// The voter that the last change removed, if it did.
-	Removed       *api.Member `protobuf:"bytes,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The voter that the last change removed or demoted, if it did.
+	Removed *api.Member `protobuf:"bytes,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The last of `voters`, if it has been absent for long, or else 0. Raft takes it for a learner until it is promoted again.
+	Demoted api.ReplicaID `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
+	// The last change altered who votes, so a majority of those who voted before may still have acted since.
+	Unsealed      bool `protobuf:"varint,7,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,13 +511,29 @@ func (x *Group) GetRemoved() *api.Member {
 	return nil
 }
 
+func (x *Group) GetDemoted() api.ReplicaID {
+	if x != nil {
+		return x.Demoted
+	}
+	return 0
+}
+
+func (x *Group) GetUnsealed() bool {
+	if x != nil {
+		return x.Unsealed
+	}
+	return false
+}
+
 // GroupChange is the context of a Raft configuration change.
 type GroupChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Member           *api.Member            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	PlacementVersion uint64                 `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A membership.Change.
+	Kind          uint32 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
@@ -556,6 +576,13 @@ func (x *GroupChange) GetMember() *api.Member {
 func (x *GroupChange) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
+	}
+	return 0
+}
+
+func (x *GroupChange) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
 	}
 	return 0
 }
@@ -909,7 +936,9 @@ type NodeMeta struct {
 	// The run that last opened this log.
 	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
 	// The first of the runs since which the log is known never to have gone back.
-	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The version of the newest view by which a replica may have been removed.
+	SavedView     uint64 `protobuf:"varint,5,opt,name=saved_view,json=savedView,proto3" json:"saved_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +983,13 @@ func (x *NodeMeta) GetRun() uint64 {
 func (x *NodeMeta) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *NodeMeta) GetSavedView() uint64 {
+	if x != nil {
+		return x.SavedView
 	}
 	return 0
 }
@@ -1741,16 +1777,19 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
 	"\tfollowers\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
-	"vectorHash\"\xdd\x01\n" +
+	"vectorHash\"\xa2\x02\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12/\n" +
-	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\"i\n" +
+	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\x12'\n" +
+	"\ademoted\x18\x06 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\ademoted\x12\x1a\n" +
+	"\bunsealed\x18\a \x01(\bR\bunsealed\"}\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
-	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"\xe2\x01\n" +
+	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\rR\x04kind\"\xe2\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12,\n" +
@@ -1779,10 +1818,12 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
-	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\">\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"]\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"~\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"saved_view\x18\x05 \x01(\x04R\tsavedView\"~\n" +
 	"\vIncarnation\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

@@ -154,6 +154,8 @@ func (m *Group) CloneVT() *Group {
 	r := new(Group)
 	r.Index = m.Index
 	r.PlacementVersion = m.PlacementVersion
+	r.Demoted = m.Demoted
+	r.Unsealed = m.Unsealed
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*api.Member, len(rhs))
 		for k, v := range rhs {
@@ -200,6 +202,7 @@ func (m *GroupChange) CloneVT() *GroupChange {
 	}
 	r := new(GroupChange)
 	r.PlacementVersion = m.PlacementVersion
+	r.Kind = m.Kind
 	if rhs := m.Member; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Member }); ok {
 			r.Member = vtpb.CloneVT()
@@ -338,6 +341,7 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r := new(NodeMeta)
 	r.Run = m.Run
 	r.Incarnation = m.Incarnation
+	r.SavedView = m.SavedView
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -834,6 +838,12 @@ func (this *Group) EqualVT(that *Group) bool {
 	} else if !proto.Equal(this.Removed, that.Removed) {
 		return false
 	}
+	if this.Demoted != that.Demoted {
+		return false
+	}
+	if this.Unsealed != that.Unsealed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -858,6 +868,9 @@ func (this *GroupChange) EqualVT(that *GroupChange) bool {
 		return false
 	}
 	if this.PlacementVersion != that.PlacementVersion {
+		return false
+	}
+	if this.Kind != that.Kind {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1045,6 +1058,9 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.SavedView != that.SavedView {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1800,6 +1816,21 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsealed {
+		i--
+		if m.Unsealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Demoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Demoted))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Removed != nil {
 		if vtmsg, ok := interface{}(m.Removed).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1912,6 +1943,11 @@ func (m *GroupChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.PlacementVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
@@ -2285,6 +2321,11 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedView != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedView))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Incarnation != 0 {
 		i -= 8
@@ -3174,6 +3215,12 @@ func (m *Group) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Demoted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Demoted))
+	}
+	if m.Unsealed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3196,6 +3243,9 @@ func (m *GroupChange) SizeVT() (n int) {
 	}
 	if m.PlacementVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
+	}
+	if m.Kind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3340,6 +3390,9 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 9
+	}
+	if m.SavedView != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedView))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4667,6 +4720,45 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Demoted", wireType)
+			}
+			m.Demoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Demoted |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4777,6 +4869,25 @@ func (m *GroupChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlacementVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5633,6 +5744,25 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedView", wireType)
+			}
+			m.SavedView = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedView |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 )
 
 // longEnough is many times what a cluster needs to elect leaders and answer, if it is going to.
@@ -99,6 +100,46 @@ func TestWithOneNodeGoneTheOthersCanRestart(t *testing.T) {
 		}
 	}
 	l.write(30)
+}
+
+// The nodes that are left reboot, one on an old disk, and then all together, as pods do beside one that is pending.
+func TestMachinesRebootBesideALostZone(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " replicas"), func(t *testing.T) {
+			l := newLab(t, nodes, 100)
+			l.load(writePause)
+			for _, table := range []string{"", "accounts"} {
+				_, err := l.client.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_SetReplicas{SetReplicas: &api.SetReplicas{Table: table, Replicas: uint32(nodes)}}})
+				must(t, err)
+			}
+			l.awaitStatus(func(status *api.StatusReply) error {
+				if slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return len(s.Shard.Members) != nodes }) {
+					return fmt.Errorf("some shard has not got %d replicas", nodes)
+				}
+				return healthy(status)
+			})
+			all := []int{0, 1, 2, 3, 4}[:nodes]
+			left, lost := all[:nodes/2+1], all[nodes/2+1:]
+			restore := copyRunning(l)
+			l.kill(lost...)
+			time.Sleep(replica.DefaultAbsentAfter + 3*time.Second)
+
+			l.write(30)
+			l.PowerOff(a)
+			restore()
+			l.restart(a)
+			l.verify()
+
+			for _, node := range left {
+				l.PowerOff(node)
+			}
+			l.restart(left...)
+			l.write(30)
+
+			l.restart(lost...)
+			l.recovers(a)
+		})
+	}
 }
 
 func TestWhereNobodyCanVouchTheOperatorDecides(t *testing.T) {

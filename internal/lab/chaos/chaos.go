@@ -63,7 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Founders = 1
 	}
 	cfg.drawReplicas()
-	done := 0
+	done, giveUps := 0, 0
 	err = play(ctx, cfg, mixDemands, func(lab *Lab) error {
 		load, stop := context.WithCancel(ctx)
 		defer stop()
@@ -76,13 +76,14 @@ func Run(ctx context.Context, cfg Config) error {
 			lab.complain(err)
 		}
 		done = n.run(ctx, cfg.Duration)
+		giveUps = n.giveUps
 		workload.Sleep(ctx, afterglow)
 		stop()
 		err := <-loaded
 		lab.Resolve()
 		return err
 	})
-	fmt.Fprintf(cfg.Out, "seed %d: %d faults in %v\n", cfg.Workload.Seed, done, cfg.Duration)
+	fmt.Fprintf(cfg.Out, "seed %d: %d faults in %v; played the operator %d times\n", cfg.Workload.Seed, done, cfg.Duration, giveUps)
 	return err
 }
 

@@ -25,6 +25,7 @@ func (n *nemesis) damageFiles() (string, func()) {
 	}
 	n.damaged = time.Now()
 	i := n.node()
+	n.doubts.lost = name(i)
 	how := [...]string{"running", "stopped", "stopped", "killed"}[n.aim.IntN(4)]
 	switch how {
 	case "stopped":
@@ -108,6 +109,7 @@ func (n *nemesis) mixedAges() (string, func()) {
 	}
 	n.damaged = time.Now()
 	i := n.node()
+	n.doubts.lost = name(i)
 	dir, part := n.Cluster.Nodes()[i].Dir, [...]string{"log", "data"}[n.aim.IntN(2)]
 	var first string
 	if n.aim.IntN(2) == 0 {

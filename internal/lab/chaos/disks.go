@@ -25,7 +25,7 @@ func (n *nemesis) emptyDisk() (string, func()) {
 	n.damaged = time.Now()
 	n.Kill(i)
 	n.complain(os.RemoveAll(n.Cluster.Nodes()[i].Dir))
-	n.emptied = name(i)
+	n.doubts.lost, n.doubts.emptied = name(i), true
 	return "killed " + name(i) + " and emptied its disk", n.reviveDamaged(i)
 }
 
@@ -86,7 +86,9 @@ func (n *nemesis) copyDisk(i int) (did string) {
 	return fmt.Sprintf("copied the disk of %s while it was %s", name(i), how)
 }
 
+// restoreDisk leaves the machine's marker, which shows that the log once went further.
 func (n *nemesis) restoreDisk(i int) {
+	n.doubts.lost = name(i)
 	n.Kill(i)
 	n.complain(replaceDir(n.Cluster.Nodes()[i].Dir, n.oldCopy(i)))
 }

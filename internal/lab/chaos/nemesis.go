@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 )
 
 // nemesis works in rounds. Each begins one to three faults, one after another,
@@ -24,6 +25,8 @@ type nemesis struct {
 	// plan draws the faults and their times, and aim their targets, which also
 	// depend on where the shards are.
 	plan, aim *rand.Rand
+	// began is when the present round did.
+	began time.Time
 	// hold is how long the present round's faults will overlap, at least.
 	hold time.Duration
 	// undos end the faults that are in force.
@@ -31,9 +34,9 @@ type nemesis struct {
 	// damaged is when a disk was last lost or set back, until the cluster is whole
 	// again. Three replicas are promised to survive only one such disk at a time.
 	damaged time.Time
-	// emptied names the node whose disk that was, if it was emptied. Rebooted says that some machine has rebooted meanwhile.
-	emptied  string
-	rebooted bool
+	doubts  doubts
+	// giveUps counts the times that it has played the operator.
+	giveUps int
 	// copied holds the nodes of which there is an old disk.
 	copied map[int]bool
 	// chores and joining are the parts of faults that end once the round is healed.
@@ -93,8 +96,9 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 	for n.pause(ctx, 500, 2500) {
 		// The status may take a few heartbeats to show what a damaged disk lacks.
 		if n.whole(ctx) == nil && time.Since(n.damaged) > 5*time.Second {
-			n.damaged, n.emptied, n.rebooted = time.Time{}, "", false
+			n.damaged, n.doubts = time.Time{}, doubts{}
 		}
+		n.began = time.Now()
 		n.hold = time.Duration(300+n.plan.IntN(3500)) * time.Millisecond
 		for range 1 + n.plan.IntN(3) {
 			if len(deck) == 0 {
@@ -122,8 +126,9 @@ func (n *nemesis) endRound(ctx context.Context) {
 		workload.Sleep(ctx, time.Duration(n.aim.IntN(400))*time.Millisecond)
 	}
 	n.undos = nil
+	n.doubts.demoted = n.doubts.demoted || time.Since(n.began) >= replica.DefaultAbsentAfter
 	n.Heal()
-	n.giveUpOnEmptied()
+	n.playOperator()
 	n.chores.Wait()
 	if n.joining {
 		n.joining = false

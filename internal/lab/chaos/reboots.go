@@ -1,10 +1,7 @@
 package chaos
 
 import (
-	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -16,7 +13,7 @@ import (
 func (n *nemesis) reboot() (string, func()) {
 	nodes := n.some([...]int{1, n.Size()/2 + 1, n.Size()}[n.aim.IntN(3)])
 	each(nodes, n.Cluster.PowerOff)
-	n.rebooted = true
+	n.doubts.rebooted = append(n.doubts.rebooted, nodes...)
 	return "rebooted " + names(nodes...), func() { n.Revive(nodes...) }
 }
 
@@ -49,28 +46,5 @@ func (n *nemesis) cloneAndWake() (string, func()) {
 		time.Sleep(time.Duration(n.aim.IntN(2000)) * time.Millisecond)
 		n.complain(twin.Remove())
 		n.damaged = time.Now()
-	}
-}
-
-// giveUpOnEmptied plays the operator, once every node runs again. A replica that has rebooted cannot do without the
-// answer of a disk that was emptied meanwhile, and only an operator can know that no other disk is old.
-func (n *nemesis) giveUpOnEmptied() {
-	if n.emptied == "" || !n.rebooted {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
-	defer cancel()
-	for since := time.Now(); ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		if n.whole(ctx) == nil && time.Since(since) > 5*time.Second {
-			return
-		}
-		status, _ := n.Admin().Status(ctx, &api.StatusRequest{})
-		if slices.ContainsFunc(status.GetProblems(), func(p string) bool { return strings.Contains(p, "waiting for node "+n.emptied+".") }) {
-			reply, _ := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: []string{n.emptied}})
-			if reply.GetRecorded() {
-				n.Say("  gave up the emptied disk of %s", n.emptied)
-				return
-			}
-		}
 	}
 }

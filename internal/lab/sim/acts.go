@@ -21,7 +21,7 @@ func (w *world) playActs(load *workload) {
 	}
 	load.start(length)
 	w.hurt(length)
-	for w.recovers(load) && more() && w.beginAct() {
+	for w.recovers(load) && (w.suspect.held == 0 || w.chance(50) || w.rebootBesideLost()) && more() && w.beginAct() {
 		load.startClients()
 		w.hurt(between(w.schedule, time.Second, 4*time.Second))
 	}
@@ -89,7 +89,7 @@ func (w *world) beginAct() bool {
 		return false
 	}
 	w.act++
-	w.othersMayBeOld, w.suspectRebooted, w.mendable = false, false, false
+	w.rebooted, w.mendable, w.gaveUp = nil, false, false
 	w.stats.LaterActs++
 	w.suspect, w.healed, w.undos, w.lostNode = w.nextSuspect(), false, nil, 0
 	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)

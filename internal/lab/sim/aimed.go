@@ -15,7 +15,9 @@ import (
 type aim struct {
 	machines int
 	losses   []func(*workload)
-	load     *workload // once the acts have begun
+	// absentAfter, unless 0, takes the place of the one that was drawn.
+	absentAfter time.Duration
+	load        *workload // once the acts have begun
 }
 
 func aimAt(machines int, losses ...func(*workload)) *aim {
@@ -33,6 +35,7 @@ func aimOf(seed uint64) *aim {
 		rare := []*aim{
 			aimAt(3, (*workload).damageLog, (*workload).loseBesideRestarts),
 			aimAt(3, (*workload).cutTwoLogs, (*workload).cutTwoLogs),
+			{machines: 3, losses: []func(*workload){(*workload).forgetAfterReturn, (*workload).forgetAfterReturn}, absentAfter: time.Second / 2},
 			aimAt(3, (*workload).tearSnapshots, (*workload).tearSnapshots),
 			aimAt(3, (*workload).loseLeaderAtRemoval),
 			aimAt(3, (*workload).cloneNewcomer, (*workload).cloneNewcomer),
@@ -90,7 +93,6 @@ func (w *world) loseLeaderAtRemoval() {
 		}
 		w.faultsUntil = max(w.faultsUntil, w.now+d+time.Second)
 		w.inject(d, func() {
-			w.othersMayBeOld = w.othersMayBeOld || w.suspectRebooted && w.suspect != leader
 			w.suspect = leader
 			w.loseSuspect()
 		})

@@ -124,7 +124,7 @@ func (w *world) emptyDisk() {
 	w.suspect.replaceDisk()
 }
 
-// loseMachine takes the suspect away for good. See world.giveUpOnLost for the operator's part.
+// loseMachine takes the suspect away for good. See operator.go for the operator's part.
 func (w *world) loseMachine() {
 	if w.chance(40) { // It goes while everybody is recovering.
 		w.crashMany()

@@ -196,6 +196,7 @@ func (m *machine) start(run uint64) {
 		Clock:              p,
 		Postpone:           p.postpone,
 		Applying:           p.applying,
+		AbsentAfter:        m.absentAfter,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
 		SnapshotChunkGap:   4 * time.Millisecond,
 		Checks:             m.checks,
@@ -224,9 +225,7 @@ func (m *machine) crash(power bool) {
 	m.process, m.dark, m.disk = nil, power, m.image()
 	if power {
 		m.marker.Forget()
-		m.suspectRebooted = m.suspectRebooted || m == m.suspect
-		replacement := m.lostNode != 0 && m.disk.node != m.lostNode
-		m.othersMayBeOld = m.othersMayBeOld || m != m.suspect || replacement
+		m.rebooted = append(m.rebooted, m.disk.node)
 	}
 	for _, other := range m.machines {
 		if q, l := other.process, &m.links[other.number]; q != nil && !power && !l.down() {

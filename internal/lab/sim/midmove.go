@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -41,11 +41,11 @@ func (w *world) giveUpMidMove() {
 }
 
 func (p *process) springTrap(shard api.ShardID, e *raftpb.Entry) {
-	if p.onRemoval == nil || e.GetType() != raftpb.EntryConfChange || p.truths[shard].leader() != p {
-		return
-	}
-	change := &raftpb.ConfChange{}
-	if proto.Unmarshal(e.Data, change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode {
-		p.onRemoval(shard, p.machine, api.ReplicaID(change.GetNodeId()))
+	switch change := changeIn(e); {
+	case change == nil || p.truths[shard].leader() != p:
+	case kindOf(change) == membership.Remove && p.onRemoval != nil:
+		p.onRemoval(shard, p.machine, change.Member.Replica)
+	case kindOf(change) == membership.Promote && p.onPromotion != nil:
+		p.onPromotion(shard, p.machine)
 	}
 }

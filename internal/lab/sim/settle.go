@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,11 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const (
-	pollInterval = 100 * time.Millisecond
-	// The operator leaves the cluster to itself for this long.
-	patience = 5 * time.Second
-)
+const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
@@ -23,11 +20,11 @@ func (w *world) settle(when string) bool {
 		if problem == "" {
 			return true
 		}
+		if w.now > deadline-settleTimeout+patience {
+			problem = cmp.Or(w.playOperator(reports), problem)
+		}
 		if w.now > deadline {
 			w.fail("the cluster does not settle %s: %s", when, problem)
-		}
-		if w.now > deadline-settleTimeout+patience {
-			w.giveUpOnLost(reports)
 		}
 	}
 	return false
@@ -51,33 +48,6 @@ func (w *world) awaitAway() {
 		return m.held > 0 && node != nil && node.State == api.Node_ACTIVE
 	}
 	w.await("lost machines to be marked away", func() bool { return !slices.ContainsFunc(w.machines, unnoticed) })
-}
-
-// giveUpOnLost does what an operator would if a shard waits for a store that is lost for good, or for what a damaged one has lost.
-func (w *world) giveUpOnLost(reports []*wire.Report) {
-	if !w.othersMayBeOld {
-		return // A majority on disks that are known to be current needs no operator.
-	}
-	lost := &wire.Lost{}
-	for _, r := range reports {
-		if slices.Contains(r.WaitingFor, w.lostNode) {
-			lost.Nodes = []api.NodeID{w.lostNode}
-		}
-		if r.WaitingDamaged != 0 && !w.mendable {
-			lost.Replicas = append(lost.Replicas, r.WaitingDamaged)
-		}
-	}
-	if len(lost.Nodes)+len(lost.Replicas) == 0 {
-		return
-	}
-	for _, p := range w.processes() {
-		p.do(func() { p.host.GiveUp(lost) })
-	}
-	if !w.givingUp {
-		w.note("nodes %v and replicas %v are given up", lost.Nodes, lost.Replicas)
-		w.givingUp = true
-		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
-	}
 }
 
 func (w *world) processes() (running []*process) {

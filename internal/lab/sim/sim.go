@@ -20,6 +20,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,6 +65,8 @@ type Stats struct {
 	Compared, Differences, Fives              int
 	Drops, Upgrades, TooOld                   int
 	Leased, ReadsChecked, LastCopies          int
+	Demotions, RebootsBesideLost              int
+	GiveUps                                   GiveUps
 	Random                                    RandomStats
 }
 
@@ -77,6 +80,7 @@ func (s *Stats) Add(t Stats) {
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
+		s.Demotions + t.Demotions, s.RebootsBesideLost + t.RebootsBesideLost, s.GiveUps.plus(t.GiveUps),
 		s.Random.plus(t.Random),
 	}
 }
@@ -114,15 +118,16 @@ type world struct {
 	undoneAt time.Duration
 	// lostNode is the store that this act has lost for good, or 0.
 	lostNode api.NodeID
-	givingUp bool
-	// othersMayBeOld says that a store other than the suspect's first has lost its marker in this act.
-	othersMayBeOld bool
-	// suspectRebooted says the same of the suspect, which counts as another store if a trap then takes a different one.
-	suspectRebooted bool
+	// givingUp says that the operator waits for the catalog, and gaveUp that this act has needed one.
+	givingUp, gaveUp bool
+	// rebooted holds the stores that have lost their markers in this act.
+	rebooted []api.NodeID
 	// mendable says that all which this act's damage took from one log is in another.
 	mendable bool
 	// onRemoval, unless nil, is called when a shard's leader applies the removal of a member.
 	onRemoval func(shard api.ShardID, leader *machine, removed api.ReplicaID)
+	// onPromotion is the same for a promotion.
+	onPromotion func(shard api.ShardID, leader *machine)
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the restart rule's messages
@@ -144,6 +149,8 @@ type world struct {
 type settings struct {
 	networkDelay, diskDelay time.Duration
 	awayAfter               time.Duration
+	// With a short wait, ordinary faults have voters demoted.
+	absentAfter time.Duration
 	// A link that gets no answer for this long is given up.
 	giveUpAfter time.Duration
 	// How often, in percent, lookups are left for later in the turn, or for another.
@@ -216,6 +223,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		dropping:           seed%25 == 9,
 		aim:                aimOf(seed),
 		suspending:         s.chance(50),
+		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
 		grown:              s.chance(15),
 	}}
 	defer func() {
@@ -230,7 +238,11 @@ func Run(seed uint64, trace Trace) (result Result) {
 }
 
 func (w *world) play(calm func(*workload)) {
+	if w.aim != nil {
+		w.absentAfter = cmp.Or(w.aim.absentAfter, w.absentAfter)
+	}
 	if calm != nil {
+		w.absentAfter = 0
 		w.retention = 0 // Every call must then be answered, which takes results that outlast a call.
 	}
 	w.found()

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
@@ -89,6 +90,9 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
 	if first, ok := entries[e.GetIndex()]; ok && first != digest && !p.truths[id].forked {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
+	}
+	if _, known := entries[e.GetIndex()]; !known && kindOf(changeIn(e)) == membership.Demote {
+		p.stats.Demotions++
 	}
 	entries[e.GetIndex()] = digest
 	p.watchVerdicts(id, e)

@@ -60,7 +60,7 @@ func (c *control) openLog() {
 	}
 	found := &wire.NodeMeta{}
 	wire.MustDecode(found, c.log.Meta())
-	c.meta = &wire.NodeMeta{Run: cfg.Run, Incarnation: cfg.Run}
+	c.meta = &wire.NodeMeta{Run: cfg.Run, Incarnation: cfg.Run, SavedView: found.SavedView}
 	// A node that is alone has nobody to ask, and an older log there is a backup that was restored on purpose.
 	if cfg.Marker.Refutes(found.Run, cfg.Logs.FoundEnd()) && len(cfg.View.Nodes()) > 1 {
 		if err := cfg.Logs.NoteLostEnd(); err != nil {
@@ -226,10 +226,15 @@ func (c *control) SetView(view *topology.View) {
 
 func (c *control) Incarnation() uint64 { return c.meta.Incarnation }
 
+// ViewSaved lets the workers remove the replicas that a view no longer lists. The log first notes the view's
+// version, so that a later run can tell whether the view that it finds may list a replica which has come and gone.
 func (c *control) ViewSaved(view *topology.View) {
-	for _, w := range c.host.workers {
-		w.lane.Post(func() { w.viewSaved(view) })
-	}
+	c.meta.SavedView = max(c.meta.SavedView, view.Version)
+	c.storeMeta(func() {
+		for _, w := range c.host.workers {
+			w.lane.Post(func() { w.viewSaved(view) })
+		}
+	})
 }
 
 // events carries out what the liveness monitor decides.

@@ -96,6 +96,8 @@ type Config struct {
 	Clock   sched.Clock
 	Seed    uint64
 	Offload func(work func())
+	// AbsentAfter may be lowered, to have short faults demote a voter.
+	AbsentAfter time.Duration
 	// SnapshotChunkBytes may be lowered, to cut small shards into many chunks, and SnapshotChunkGap raised, to make those take time.
 	SnapshotChunkBytes int
 	SnapshotChunkGap   time.Duration

@@ -39,12 +39,12 @@ func newWorker(h *Host) *worker {
 	w.endpoint = newEndpoint(h, w)
 	w.replicas = replica.NewSet(replica.Site{
 		Node: w.endpoint, Self: h.cfg.Node, Run: h.cfg.Run, FirstRun: h.control.firstRun, Incarnation: h.control.meta.Incarnation,
-		Address: h.cfg.Address, Superseded: h.cfg.Superseded,
+		SavedView: h.control.meta.SavedView, Address: h.cfg.Address, Superseded: h.cfg.Superseded,
 		Lane: w.lane, Caller: w.caller, ClusterTime: h.ClusterTime,
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold, CutOff: h.cutOff.Load,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), ChunkGap: h.cfg.SnapshotChunkGap,
-		Applying: h.cfg.Applying, Checks: h.cfg.Checks,
+		Applying: h.cfg.Applying, Checks: h.cfg.Checks, AbsentAfter: h.cfg.AbsentAfter,
 		AcceptLoss: h.cfg.AcceptLoss, LogsMissing: h.logsMayBeMissing(),
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive

@@ -4,6 +4,12 @@
 // that is leaving. Each step logs the version of the plan that it followed, so a later leader with an
 // older copy of the catalog cannot bring a removed replica back.
 //
+// It also demotes a voter that has been absent for long, and promotes it again when it is back. A replica whose machine has
+// rebooted can then do without that voter's answer (package rejoin). A majority is as large as before, so every write still has as many copies.
+//
+// Each change of who votes is sealed by a further entry. Whoever syncs that also syncs that the change is committed.
+// So once the seal is committed, no majority of the former voters can act again.
+//
 // It promises that no step leaves a shard with too few voters, or without a healthy majority of them.
 // It keeps nothing and does no I/O: package replica gives it the facts, and carries the steps out.
 package membership
@@ -16,6 +22,9 @@ import (
 // Health is what a leader knows of its shard's replicas.
 type Health interface {
 	CaughtUp(replica api.ReplicaID) bool
+	Alive(replica api.ReplicaID) bool
+	// Absent means down for so long that it is not expected back soon.
+	Absent(replica api.ReplicaID) bool
 	// GivenUp replicas no longer count as voters.
 	GivenUp(replica api.ReplicaID) bool
 	// WantsToLead is false of a node that is sick, about to stop, or left out for its full disk.
@@ -33,18 +42,66 @@ type Facts struct {
 }
 
 // Change is a kind of step.
-type Change int
+type Change uint32
 
-// The changes, in the order in which a move makes them.
+// The changes. A move makes the first three, in this order.
 const (
 	None Change = iota
 	AddLearner
 	Promote
 	Remove
+	Demote
+	Seal
 )
 
-// Next returns the change to make now. If the leader itself is to be removed, it must hand over instead.
-func (f Facts) Next() (Change, *api.Member) {
+// Next returns the change to make now, or nil. If the leader itself is to be removed, it must hand over instead.
+func (f Facts) Next() *wire.GroupChange {
+	g := f.Group
+	switch {
+	case g.Unsealed:
+		return logged(Seal, nil, g.PlacementVersion)
+	case g.Demoted != 0 && f.Alive(g.Demoted):
+		// It need not catch up first, since a majority grows no larger.
+		return logged(Promote, Find(g.Voters, g.Demoted), g.PlacementVersion)
+	}
+	if m := f.toDemote(); m != nil {
+		return logged(Demote, m, g.PlacementVersion)
+	}
+	if change, m := f.nextOfPlan(); change != None {
+		return logged(change, m, f.Plan.Version)
+	}
+	return nil
+}
+
+func logged(change Change, m *api.Member, placementVersion uint64) *wire.GroupChange {
+	return &wire.GroupChange{Kind: uint32(change), Member: m, PlacementVersion: placementVersion}
+}
+
+// toDemote returns an absent voter if only a bare majority of an odd number is left. Only then does a reboot need an absent one's answer.
+func (f Facts) toDemote() (absent *api.Member) {
+	voters, healthy := f.Group.Voters, 0
+	if f.Group.Demoted != 0 || len(voters)%2 == 0 {
+		return nil
+	}
+	for _, v := range voters {
+		switch {
+		case f.GivenUp(v.Replica):
+			return nil // It is about to be removed.
+		case f.Absent(v.Replica):
+			absent = v
+		case f.CaughtUp(v.Replica):
+			healthy++
+		default:
+			return nil
+		}
+	}
+	if healthy != len(voters)/2+1 {
+		return nil
+	}
+	return absent
+}
+
+func (f Facts) nextOfPlan() (Change, *api.Member) {
 	if !f.PlanIsCurrent() {
 		return None, nil
 	}
@@ -109,7 +166,7 @@ func (f Facts) canSpare(m *api.Member) bool {
 // Successor returns the voter best fit to lead in the leader's place, or nil. That is the
 // preferred leader if it is fit. The rest rotate by shard, to share out a node's load.
 func (f Facts) Successor() (best *api.Member) {
-	voters := f.Group.Voters
+	voters := f.Group.Voting()
 	for i := range voters {
 		v := voters[(i+int(f.Shard))%len(voters)]
 		fit := v.Replica != f.Leader && f.CaughtUp(v.Replica) && f.WantsToLead(v.Node) && !Find(f.Plan.GetMembers(), v.Replica).GetLeaving()
@@ -147,17 +204,26 @@ func (f Facts) Joined() (joined []api.ReplicaID) {
 }
 
 // After returns the group that a change, logged at an index, makes of another.
-func After(old *wire.Group, change Change, logged *wire.GroupChange, index uint64) *wire.Group {
-	m := logged.Member
-	group := &wire.Group{Voters: without(old.Voters, m), Learners: without(old.Learners, m), Index: index, PlacementVersion: logged.PlacementVersion}
-	switch change {
+func After(old *wire.Group, change *wire.GroupChange, index uint64) *wire.Group {
+	m := change.Member
+	group := &wire.Group{Voters: old.Voters, Learners: old.Learners, Demoted: old.Demoted, Index: index, PlacementVersion: change.PlacementVersion}
+	switch Change(change.Kind) {
 	case AddLearner:
-		group.Learners = append(group.Learners, m)
+		group.Learners = append(without(old.Learners, m), m)
 	case Promote:
-		group.Voters = append(group.Voters, m)
+		group.Voters, group.Learners, group.Unsealed = append(without(old.Voters, m), m), without(old.Learners, m), true
 	case Remove:
-		group.Removed = Find(old.Voters, m.Replica)
+		group.Voters, group.Learners, group.Removed = without(old.Voters, m), without(old.Learners, m), Find(old.Voting(), m.Replica)
+	case Demote:
+		group.Demoted, group.Removed = m.Replica, m
 	}
+	if m.GetReplica() == old.Demoted {
+		group.Demoted = 0
+	}
+	if demoted := Find(group.Voters, group.Demoted); demoted != nil {
+		group.Voters = append(without(group.Voters, demoted), demoted)
+	}
+	group.Unsealed = group.Unsealed || group.Removed != nil
 	return group
 }
 

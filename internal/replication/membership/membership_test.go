@@ -13,9 +13,13 @@ import (
 )
 
 // health lists the exceptions. In these scripts replica N is on node N.
-type health struct{ behind, givenUp, stopping []int }
+type health struct{ behind, absent, givenUp, stopping []int }
 
-func (h health) CaughtUp(id api.ReplicaID) bool   { return !slices.Contains(h.behind, int(id)) }
+func (h health) CaughtUp(id api.ReplicaID) bool {
+	return h.Alive(id) && !slices.Contains(h.behind, int(id))
+}
+func (h health) Alive(id api.ReplicaID) bool      { return !h.Absent(id) }
+func (h health) Absent(id api.ReplicaID) bool     { return slices.Contains(h.absent, int(id)) }
 func (h health) GivenUp(id api.ReplicaID) bool    { return slices.Contains(h.givenUp, int(id)) }
 func (h health) WantsToLead(node api.NodeID) bool { return !slices.Contains(h.stopping, int(node)) }
 
@@ -27,7 +31,7 @@ func members(ids, leaving []int) (all []*api.Member) {
 }
 
 // TestScripts runs testdata. `group` founds a shard that 1 leads, `plan` gives it a plan,
-// and `run` takes steps until there is none, with some replicas behind, given up or stopping.
+// and `run` takes steps until there is none, with some replicas behind, absent, given up or stopping.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f Facts
@@ -48,7 +52,7 @@ func TestScripts(t *testing.T) {
 				}
 				d.ScanArgs(t, "version", &f.Plan.Version)
 			case "run":
-				f.Health = health{list("behind"), list("given-up"), list("stopping")}
+				f.Health = health{list("behind"), list("absent"), list("given-up"), list("stopping")}
 				return run(&f)
 			}
 			return ""
@@ -58,10 +62,12 @@ func TestScripts(t *testing.T) {
 
 func run(f *Facts) string {
 	var out strings.Builder
-	for change, m := f.Next(); change != None; change, m = f.Next() {
-		if m.Replica != f.Leader {
-			fmt.Fprintln(&out, [...]string{AddLearner: "add learner", Promote: "promote", Remove: "remove"}[change], m.Replica)
-			f.Group = After(f.Group, change, &wire.GroupChange{Member: m, PlacementVersion: f.Plan.Version}, f.Group.Index+1)
+	for step := f.Next(); step != nil; step = f.Next() {
+		if m := step.Member.GetReplica(); m != f.Leader {
+			if name := map[Change]string{AddLearner: "add learner", Promote: "promote", Remove: "remove", Demote: "demote"}[Change(step.Kind)]; name != "" {
+				fmt.Fprintln(&out, name, m)
+			}
+			f.Group = After(f.Group, step, f.Group.Index+1)
 			continue
 		}
 		next := f.Successor()

@@ -62,7 +62,7 @@ func (s *State) Answered(a *wire.RejoinAnswer, last Position) {
 	delete(r.discounted, a.From)
 	// Each answer is enough by itself, so the lowest is kept: the entry that was reported may have been lost since.
 	earlier := r.answers[a.From]
-	if earlier == nil && s.phase == Recovering || earlier != nil && reported(a).Before(reported(earlier)) {
+	if earlier == nil || reported(a).Before(reported(earlier)) {
 		r.answers[a.From] = a
 	}
 }
@@ -142,6 +142,13 @@ func (s *State) Advance(f Facts) (term api.Term) {
 	// Nobody can be brought up to the log of a replica that has left and deleted itself.
 	voters := s.voters(f)
 	maps.DeleteFunc(s.recovery.answers, func(from api.ReplicaID, _ *wire.RejoinAnswer) bool { return !contains(voters, from) })
+	// Nor to that of one which is down, so its answer goes if the others are enough.
+	for _, v := range s.WaitingFor(f) {
+		answer := s.recovery.answers[v.Replica]
+		if delete(s.recovery.answers, v.Replica); len(s.unanswered(f)) > 0 {
+			s.recovery.answers[v.Replica] = answer
+		}
+	}
 	if s.MayVoteFor(f.Last) {
 		s.phase, s.recovery = Normal, nil
 	}
@@ -210,12 +217,12 @@ func (s *State) unanswered(f Facts) (missing []*api.Member) {
 	return missing
 }
 
-// spareAnswers returns how many voters' answers are not needed. A majority of five that includes
-// this replica has two other members, so any three of the four others include one of them.
+// spareAnswers returns how many voters' answers are not needed, however small the group may be. A majority of four or five that
+// includes this replica has two other members, so all the others but one include one of them.
 func (s *State) spareAnswers(f Facts) int {
 	group := s.NewestGroup(f)
 	staying := 0
-	for _, v := range group.Voters {
+	for _, v := range group.Voting() {
 		removed := dropped(f.Plan, v, group.PlacementVersion)
 		for _, c := range s.recovery.changes {
 			removed = removed || slices.Contains(c.Removed, v.Replica)
@@ -224,10 +231,10 @@ func (s *State) spareAnswers(f Facts) int {
 			staying++
 		}
 	}
-	if staying >= 5 {
-		return 1
+	if group.Unsealed {
+		staying = min(staying, len(group.Voting())-1) // There may have been one fewer before.
 	}
-	return 0
+	return max(staying/2-1, 0)
 }
 
 // neverVoted reports whether a majority knows this replica only as a learner.
@@ -248,6 +255,8 @@ func (s *State) neverVoted(f Facts) bool {
 // voters returns the other replicas that may have been in a majority with this one: the voters of the
 // newest group known, any that have joined it without that being applied, and one that has only just left.
 func (s *State) voters(f Facts) (others []*api.Member) {
+	group := s.NewestGroup(f)
+	voters := group.Voting()
 	add := func(m *api.Member, placementVersion uint64) {
 		gone := dropped(f.Plan, m, placementVersion)
 		if !gone {
@@ -255,11 +264,13 @@ func (s *State) voters(f Facts) (others []*api.Member) {
 		}
 		if gone || s.IsGivenUp(m.Replica) {
 			// It can no longer say who took its place, or whom it helped to promote.
-			others = s.union(others, f.Plan.GetMembers()...)
+			for _, p := range f.Plan.GetMembers() {
+				if gone || p.Replica != group.Demoted || s.givenUpAmong(voters) > s.spareAnswers(f) {
+					others = s.union(others, p)
+				}
+			}
 		}
 	}
-	group := s.NewestGroup(f)
-	voters := group.Voters
 	if len(voters) == 0 {
 		voters = f.Plan.GetMembers()
 	}
@@ -269,8 +280,8 @@ func (s *State) voters(f Facts) (others []*api.Member) {
 			add(p.Member, p.PlacementVersion)
 		}
 	}
-	// It may not have applied its removal, and be campaigning with a vote that this disk has
-	// forgotten. Once the removal is sealed its log is too short, and then the catalog drops it.
+	// It may not have applied its removal or demotion, and be campaigning with a vote that this disk
+	// has forgotten. Once that is sealed its log is too short.
 	if m := group.Removed; m != nil && !dropped(f.Plan, m, group.PlacementVersion) {
 		others = s.union(others, m)
 	}

@@ -7,6 +7,7 @@
 //  1. Recovering. It takes no part in Raft. It numbers a new incarnation of itself, and asks the
 //     other voters to record that and to say where they stand. It needs so many answers that every
 //     majority which it was ever part of has a member among them: both of two, or three of four.
+//     A voter that the others have demoted for its absence is in no majority, and need not answer.
 //  2. Catching up. It enters the highest term reported, as if it had voted in it. It takes
 //     entries, but does not campaign or serve, and votes only for a log that reaches the recovery
 //     target: the latest entry reported.
@@ -185,13 +186,18 @@ func (s *State) GiveUp(replica api.ReplicaID, placementVersion uint64) bool {
 // MustRecover reports whether a replica has to recover because voters were given up. The rest then make up the group,
 // which is a change that no log has decided. That is harmless only if a majority is as large as before.
 func (s *State) MustRecover(group *wire.Group, unapplied Changes) bool {
-	left := 0
-	for _, v := range group.Voters {
-		if !s.IsGivenUp(v.Replica) {
-			left++
+	voters := group.Voting()
+	left := len(voters) - s.givenUpAmong(voters)
+	return left/2 < len(voters)/2 || len(unapplied.Promoted)+len(unapplied.Removed) > 0
+}
+
+func (s *State) givenUpAmong(members []*api.Member) (count int) {
+	for _, m := range members {
+		if s.IsGivenUp(m.Replica) {
+			count++
 		}
 	}
-	return left/2 < len(group.Voters)/2 || len(unapplied.Promoted)+len(unapplied.Removed) > 0
+	return count
 }
 
 func (s *State) learn(i *wire.Incarnation) (news bool) {

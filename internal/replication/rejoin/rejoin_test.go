@@ -145,6 +145,11 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			p.Last = position(value)
 		case "voters":
 			p.Group = &wire.Group{Voters: members(value), Index: version, PlacementVersion: version}
+			_, sealed := facts["sealed"]
+			p.Group.Unsealed = !sealed
+			if demoted := facts["demoted"]; demoted != "" {
+				p.Group.Demoted = replica(demoted)
+			}
 			if removed := facts["removed"]; removed != "" {
 				p.Group.Removed = members(removed)[0]
 			}
@@ -154,7 +159,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":
 			p.start.Changes.Removed = []api.ReplicaID{replica(value)}
-		case "version", "removed":
+		case "version", "removed", "demoted", "sealed":
 		default:
 			t.Fatalf("unknown fact %s", key)
 		}
@@ -167,7 +172,7 @@ func (p *process) answer(asker *process) *wire.RejoinAnswer {
 		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.start.FormerEnd,
 		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed,
 	}
-	if contains(p.Group.Voters, p.self) {
+	if contains(p.Group.Voting(), p.self) {
 		a.LastTerm, a.LastIndex = p.Last.Term, p.Last.Index
 	}
 	return a

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"math"
-	"slices"
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,16 +25,18 @@ const (
 	// A node gets leadership back once it has been up for this long.
 	settleTime    = 2 * time.Second
 	handBackSteps = 19
-
-	unsealed = math.MaxUint64
+	// DefaultAbsentAfter is how long a voter may be down before it is demoted. Until then a reboot of another must wait for it, and from then
+	// on it cannot stand in for another that fails before it is back. So this outlasts a pause or a process's restart.
+	DefaultAbsentAfter = 10 * time.Second
 )
 
 // raftChanges has the library's name for each change.
 var raftChanges = []raftpb.ConfChangeType{
-	membership.None:       raftpb.ConfChangeUpdateNode,
 	membership.AddLearner: raftpb.ConfChangeAddLearnerNode,
 	membership.Promote:    raftpb.ConfChangeAddNode,
 	membership.Remove:     raftpb.ConfChangeRemoveNode,
+	membership.Demote:     raftpb.ConfChangeAddLearnerNode,
+	membership.Seal:       raftpb.ConfChangeUpdateNode,
 }
 
 func groupChange(e *raftpb.Entry) (*raftpb.ConfChange, *wire.GroupChange) {
@@ -49,27 +50,49 @@ func groupChange(e *raftpb.Entry) (*raftpb.ConfChange, *wire.GroupChange) {
 
 func (r *replica) applyGroupChange(e *raftpb.Entry) {
 	cc, change := groupChange(e)
-	r.applied.Group = membership.After(r.applied.Group, membership.Change(slices.Index(raftChanges, cc.GetType())), change, e.GetIndex())
-	if !r.rejoin.IsGivenUp(change.Member.Replica) && len(r.voters()) > 0 {
+	r.applied.Group = membership.After(r.applied.Group, change, e.GetIndex())
+	if t := r.term; t != nil {
+		if t.withheld != 0 {
+			r.raft.ReportUnreachable(uint64(t.withheld)) // Raft then sends again what was withheld.
+		}
+		t.changing = false
+		t.withholdAfter(e.GetIndex())
+	}
+	if m := change.Member; m != nil && !r.rejoin.IsGivenUp(m.Replica) && len(r.voters()) > 0 {
 		r.raft.ApplyConfChange(cc)
 	}
 	r.probing = true
-	if r.term != nil {
-		r.term.changing, r.term.sealedAt = false, unsealed
-	}
 }
 
-// changesAfter returns whom the entries after an index make voters, and whom they remove.
+// changesAfter returns whom the entries after an index give a vote, and whose they take away.
 func (r *replica) changesAfter(index uint64) (changes rejoin.Changes) {
 	for _, e := range r.changeEntriesAfter(index) {
-		switch cc, change := groupChange(e); cc.GetType() {
-		case raftpb.ConfChangeAddNode:
+		switch _, change := groupChange(e); membership.Change(change.Kind) {
+		case membership.Promote:
 			changes.Promoted = append(changes.Promoted, change)
-		case raftpb.ConfChangeRemoveNode:
+		case membership.Remove, membership.Demote:
 			changes.Removed = append(changes.Removed, change.Member.Replica)
 		}
 	}
 	return changes
+}
+
+// A replica that takes itself for a learner reports no log to one that recovers, so no commit may rest on it. Hence it is sent no
+// entries while its promotion or demotion is undecided. It then helps to commit none after it is demoted, or before it knows that it is promoted.
+func (t *term) withhold(change *wire.GroupChange) {
+	kind, r := membership.Change(change.Kind), t.r
+	needed := kind == membership.Demote && len(r.voters()) < len(r.applied.Group.Voting()) // Another has been given up since.
+	if (kind == membership.Promote || kind == membership.Demote) && !needed {
+		t.withheld = change.Member.Replica
+	}
+}
+
+func (t *term) withholdAfter(applied uint64) {
+	t.withheld = 0
+	for _, e := range t.r.changeEntriesAfter(applied) {
+		_, change := groupChange(e)
+		t.withhold(change)
+	}
 }
 
 func (r *replica) changeEntriesAfter(index uint64) (changes []*raftpb.Entry) {
@@ -96,6 +119,12 @@ func (t *term) membership() membership.Facts {
 
 func (t *term) GivenUp(id api.ReplicaID) bool { return t.r.rejoin.IsGivenUp(id) }
 
+func (t *term) Alive(id api.ReplicaID) bool { return t.alive(id) }
+
+func (t *term) Absent(id api.ReplicaID) bool {
+	return !t.alive(id) && t.Now()-t.r.set.Peer(t.r.nodeOf(id)).Since >= cmp.Or(t.r.set.AbsentAfter, DefaultAbsentAfter)
+}
+
 func (t *term) WantsToLead(node api.NodeID) bool {
 	peer := t.r.set.Peer(node)
 	return !peer.Stopping && !peer.Sick && !t.goesOnWithout(node)
@@ -108,28 +137,29 @@ func (t *term) CaughtUp(id api.ReplicaID) bool {
 
 // move takes the next step towards what the catalog wants, if there is one.
 func (t *term) move(now time.Duration) {
-	t.seal()
 	facts := t.membership()
 	if t.r.set.stopping || t.r.set.Peer(t.r.set.Self).Sick || t.goesOnWithout(t.r.set.Self) {
 		t.handOver(now, facts.Successor())
 	}
-	if !facts.PlanIsCurrent() || t.changing || t.r.raft.BasicStatus().LeadTransferee != 0 {
+	if t.changing || t.r.raft.BasicStatus().LeadTransferee != 0 {
 		return
 	}
-	switch change, m := facts.Next(); {
-	case change == membership.None:
+	switch change := facts.Next(); {
+	case change == nil && !facts.PlanIsCurrent():
+	case change == nil:
 		// A hand-over that failed has cost this term its lease, so then any successor will do.
 		next := facts.Successor()
 		wanted := next != nil && (next.Node == facts.Plan.PreferredLeader || t.lease.Missed(now))
 		if wanted && t.settled(next.Node, now) && t.snapshots.Idle() { // A new leader would have to compare all that has been sent.
 			t.handOver(now, next)
 		}
-	case m.Replica == t.r.id:
+	case membership.Change(change.Kind) == membership.Remove && change.Member.Replica == t.r.id:
 		t.handOver(now, facts.Successor())
 	default:
-		context := wire.Encode(&wire.GroupChange{Member: m, PlacementVersion: facts.Plan.Version})
-		err := t.r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &raftChanges[change], NodeId: (*uint64)(&m.Replica), Context: context})
-		t.changing = err == nil
+		cc := &raftpb.ConfChange{Type: &raftChanges[change.Kind], NodeId: new(uint64(change.Member.GetReplica())), Context: wire.Encode(change)}
+		if t.changing = t.r.raft.ProposeConfChange(cc) == nil; t.changing {
+			t.withhold(change)
+		}
 		t.r.touch()
 	}
 }
@@ -140,21 +170,6 @@ func (t *term) move(now time.Duration) {
 func (t *term) settled(node api.NodeID, now time.Duration) bool {
 	peer := t.r.set.Peer(node)
 	return !peer.Behind && now-peer.Since >= settleTime+time.Duration(t.r.shard%handBackSteps)*shard.TickInterval
-}
-
-// seal logs an empty entry after a change is applied. Whoever syncs that entry
-// also syncs that the change is committed. Until a majority has, a removed replica
-// must stay: if this leader were lost, the others would still need its vote.
-func (t *term) seal() {
-	if t.sealedAt != unsealed {
-		return
-	}
-	if err := t.r.raft.Propose(nil); err != nil {
-		return // A hand-over is under way.
-	}
-	t.r.touch()
-	t.r.flush()
-	t.sealedAt = t.r.log.LastIndex()
 }
 
 func (t *term) handOver(now time.Duration, to *api.Member) {
@@ -172,8 +187,8 @@ func (r *replica) report() *wire.Report {
 		return r.reportWaiting()
 	}
 	t := r.term
-	if t == nil || t.leader == nil {
-		return nil
+	if waiting := r.reportDemotion(); waiting != nil || t == nil || t.leader == nil {
+		return waiting
 	}
 	report, group := &wire.Report{Shard: r.shard, Term: t.number, Consistency: r.applied.Consistency}, r.applied.Group
 	for _, v := range group.Voters {
@@ -181,7 +196,8 @@ func (r *replica) report() *wire.Report {
 			report.HealthyReplicas++
 		}
 	}
-	if facts := t.membership(); r.applied.Index >= t.sealedAt {
+	// Until a removal is sealed the removed replica must stay: if this leader were lost, the others might still need its vote.
+	if facts := t.membership(); !group.Unsealed {
 		removed, settled := facts.Progress()
 		report.Removed, report.Joined = removed, facts.Joined()
 		if settled {
@@ -195,5 +211,29 @@ func (r *replica) report() *wire.Report {
 	}
 	report.Load = t.load.perSecond(t.Now())
 	t.leader.Report(report)
+	return report
+}
+
+// reportDemotion says for whom a shard waits that would have a majority, but for a demotion. Otherwise it returns nil.
+func (r *replica) reportDemotion() *wire.Report {
+	demoted := r.applied.Group.Demoted
+	if r.term != nil {
+		demoted = cmp.Or(demoted, r.term.withheld)
+	}
+	if demoted == 0 || r.set.Peer(r.nodeOf(demoted)).Down {
+		return nil
+	}
+	report, voters := &wire.Report{Shard: r.shard}, 0
+	for _, v := range r.voters() {
+		if v.Replica == demoted {
+			continue
+		}
+		if voters++; r.set.Peer(v.Node).Down {
+			report.WaitingFor = append(report.WaitingFor, v.Node)
+		}
+	}
+	if voters-len(report.WaitingFor) > voters/2 || len(report.WaitingFor) == 0 {
+		return nil
+	}
 	return report
 }

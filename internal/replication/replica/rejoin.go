@@ -65,7 +65,8 @@ func (r *replica) normal() bool { return r.rejoin.Phase() == rejoin.Normal }
 func (r *replica) facts() rejoin.Facts {
 	return rejoin.Facts{
 		Node: r.set.Self, Group: r.applied.Group, Last: r.lastEntry(), Plan: r.set.View().Shard(r.shard),
-		Down: func(node api.NodeID) bool { return r.set.Peer(node).Down },
+		// A node that is not watched shares no shard with this one by the view, and would never be found down.
+		Down: func(node api.NodeID) bool { return r.set.Peer(node).Down || !r.set.Peer(node).Watched },
 	}
 }
 
@@ -89,7 +90,7 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 	r.flush() // The log must hold all that Raft does.
 	status := r.raft.BasicStatus()
 	unapplied := status.GetCommit() - r.applied.Index
-	voter := membership.Find(r.applied.Group.Voters, r.id) != nil
+	voter := membership.Find(r.voters(), r.id) != nil
 	if unapplied > maxUnapplied || unapplied > 0 && (r.rejoin.Phase() == rejoin.Recovering || !voter) {
 		return // It is still replaying its log, which may make it a voter. It will be asked again.
 	}
@@ -315,8 +316,15 @@ func (r *replica) regroup() {
 	r.enterRaft(0)
 }
 
-// voters returns those that count: the group's, but for any that were given up.
-func (r *replica) voters() []*api.Member { return r.withoutGivenUp(r.applied.Group.Voters) }
+func (r *replica) voters() []*api.Member { return r.votersOf(r.applied.Group) }
+
+// votersOf returns those that count: a group's, but for any that were given up, and for a demoted one unless it is the last.
+func (r *replica) votersOf(g *wire.Group) []*api.Member {
+	if voting := r.withoutGivenUp(g.Voting()); len(voting) > 0 {
+		return voting
+	}
+	return r.withoutGivenUp(g.GetVoters())
+}
 
 func (r *replica) withoutGivenUp(members []*api.Member) []*api.Member {
 	givenUp := func(m *api.Member) bool { return r.rejoin.IsGivenUp(m.Replica) }
@@ -348,14 +356,17 @@ func (r *replica) checkMatch(heartbeat *wire.RaftMessage) {
 // confState shows Raft a group, without the replicas that were given up.
 func (r *replica) confState(g *wire.Group) *raftpb.ConfState {
 	state := &raftpb.ConfState{}
-	for _, m := range r.withoutGivenUp(g.GetVoters()) {
+	voters := r.votersOf(g)
+	for _, m := range voters {
 		state.Voters = append(state.Voters, uint64(m.Replica))
 	}
 	if len(state.Voters) == 0 {
 		return state // Raft takes no group of learners alone.
 	}
-	for _, m := range r.withoutGivenUp(g.GetLearners()) {
-		state.Learners = append(state.Learners, uint64(m.Replica))
+	for _, m := range r.withoutGivenUp(slices.Concat(g.GetVoters(), g.GetLearners())) {
+		if membership.Find(voters, m.Replica) == nil {
+			state.Learners = append(state.Learners, uint64(m.Replica))
+		}
 	}
 	return state
 }

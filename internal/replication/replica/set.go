@@ -61,6 +61,8 @@ type Site struct {
 	FirstRun bool
 	// Incarnation stays the same from one run to the next only if the log is known not to have gone back.
 	Incarnation uint64
+	// SavedView is the version of the newest view by which an earlier run may have removed a replica.
+	SavedView uint64
 	// Address is where the node listens.
 	Address  string
 	Lane     *sched.Lane
@@ -81,6 +83,8 @@ type Site struct {
 	CutOff func() bool
 	// ClusterTime is that of shard.Env.
 	ClusterTime func() time.Time
+	// AbsentAfter is how long a voter may be down before it is demoted, or 0 for the default.
+	AbsentAfter time.Duration
 	// ChunkBytes is the size of a snapshot's pieces, and ChunkGap the least time between two.
 	ChunkBytes int
 	ChunkGap   time.Duration
@@ -113,8 +117,6 @@ type Set struct {
 	Site
 	byShard  map[api.ShardID]*replica
 	replicas []*replica // by shard
-	// filled says that the replicas of the run's first view have been made.
-	filled bool
 
 	dirty         []*replica
 	wantingRounds []*term
@@ -162,7 +164,6 @@ func (s *Set) Fill(mine func(shard api.ShardID) bool) {
 			}
 		}
 	}
-	s.filled = true
 }
 
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
@@ -201,7 +202,7 @@ func (s *Set) neverHeld(sh *api.Shard, m *api.Member) bool {
 		return true
 	case s.Incarnation:
 		// The view that a run starts with may be older than the log, and list a replica that has come and gone.
-		return s.filled
+		return s.View().Version >= s.SavedView
 	default:
 		// The first catalog names runs that were still blank, and may have ended since.
 		return s.FirstRun && sh.Id == api.CatalogShard && membership.Find(sh.Founders, m.Replica) != nil

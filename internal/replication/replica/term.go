@@ -68,7 +68,7 @@ type term struct {
 	majorityAt  time.Duration // when a majority was last alive
 	handOverAt  time.Duration // no hand-over begins before this
 	changing    bool          // a change of the group is proposed and not yet applied
-	sealedAt    uint64        // the entry that follows the last change: see seal
+	withheld    api.ReplicaID // is sent no entries, until the change that concerns it is applied
 }
 
 type follower struct {
@@ -89,6 +89,7 @@ func (r *replica) beginTerm() {
 	t.snapshots = snapshot.NewSender(&r.set.snapshots, t)
 	t.checker = consistency.NewChecker(&r.set.checks, r.shard, t)
 	t.judgeDisks(now)
+	t.withholdAfter(r.applied.Index)
 	r.term = t
 	r.set.Counters.Elections.Add(1)
 }
@@ -232,6 +233,9 @@ func (t *term) prepare(m *wire.RaftMessage) bool {
 	case raftpb.MsgTimeoutNow:
 		t.lease.Renounce()
 	case raftpb.MsgApp:
+		if m.To == t.withheld {
+			return false
+		}
 		if t.follower(m.To).paused {
 			return false
 		}

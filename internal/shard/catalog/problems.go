@@ -46,7 +46,7 @@ func shardProblems(view *topology.View, status *api.StatusReply, emptied []api.N
 		}
 	}
 	all = note(all, "No leader, and so no service, for %s.", "shard", leaderless)
-	all = note(all, "Restarted replicas cannot tell whether their disks are current, and are waiting for %s. "+giveUpAdvice(awaited), "node", awaited)
+	all = note(all, "Some replicas cannot rule out that a disk has forgotten writes, and are waiting for %s. "+giveUpAdvice(awaited), "node", awaited)
 	all = append(all, majorityProblems(missed, addNames(nil, view, emptied))...)
 	return note(all, "Too few healthy replicas of %s. They serve, but may not survive another failure.", "shard", weak)
 }

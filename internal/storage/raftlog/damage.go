@@ -13,9 +13,10 @@ const maxBehind = 1 << 14
 type damage struct {
 	doubtful bool
 	// stranded follow the log's slots, and begin with a lost entry. Raft does not see them. They wait
-	// for the lost ones among them to be fetched, until the log is appended to or its segments must go.
+	// for the lost ones among them to be fetched, until the log is appended to.
 	stranded []slot
-	fetched  map[uint64]*raftpb.Entry
+	// fetched holds the stranded entries that are not to be read from their slots: those that were lent, or have moved.
+	fetched map[uint64]*raftpb.Entry
 }
 
 // A lost entry has no record, and its term is 0 unless a summary named it.
@@ -59,7 +60,7 @@ func (l *Log) Align(index, term uint64) (whole bool) {
 	l.slots, l.stranded = append(l.slots, l.stranded...), nil
 	whole = index <= l.LastIndex() && (known == term || known == 0) && index+maxBehind >= l.base
 	if whole {
-		l.startAfter(index, term)
+		l.startAfter(l.soundFrom(index, term))
 		l.strand()
 	} else {
 		l.Reset(index, term)
@@ -72,6 +73,14 @@ func (l *Log) Align(index, term uint64) (whole bool) {
 	whole, l.doubtful = whole && !l.doubtful, false
 	l.Summarize()
 	return whole
+}
+
+// soundFrom returns the earliest entry after which the log has every entry up to an applied one. Another log may need those.
+func (l *Log) soundFrom(index, term uint64) (uint64, uint64) {
+	for !l.doubtful && index > l.base && !l.slot(index).lost() && l.anySlot(index-1).term != 0 {
+		index, term = index-1, l.anySlot(index-1).term
+	}
+	return index, term
 }
 
 // strand cuts the log at its first lost entry.
@@ -88,6 +97,36 @@ func (l *Log) DropStranded() {
 }
 
 func (l *Log) abandonStranded() { l.stranded, l.fetched = nil, nil }
+
+// takeStranded reads the stranded entries into memory. One that cannot be read is lost too.
+func (l *Log) takeStranded() damage {
+	taken := damage{l.doubtful, l.stranded, map[uint64]*raftpb.Entry{}}
+	for i, s := range l.stranded {
+		index := l.LastIndex() + 1 + uint64(i)
+		if e, err := l.anyEntry(index); err == nil {
+			taken.fetched[index] = e
+		} else {
+			taken.stranded[i] = slot{term: s.term}
+		}
+	}
+	return taken
+}
+
+// rewriteStranded moves stranded entries to the end of the files, since they may be the last copies.
+// A summary that ends at a lost entry stands for it, and for the lost ones before it.
+func (l *Log) rewriteStranded(taken damage) {
+	for i, s := range taken.stranded {
+		index := l.LastIndex() + 1 + uint64(i)
+		if e := taken.fetched[index]; e != nil {
+			l.write(kindEntry, e.Data, index, e.GetTerm(), uint64(e.GetType()))
+		} else if s.term != 0 || taken.fetched[index+1] != nil {
+			l.summarizeThrough(index, s.term)
+		}
+	}
+	if taken.stranded != nil {
+		l.damage = taken
+	}
+}
 
 // anySlot returns an entry's slot, stranded or not. Of the base it has only the term, and beyond the log nothing.
 func (l *Log) anySlot(index uint64) slot {

@@ -92,7 +92,7 @@ func TestDamageToAppliedEntriesCostsNothingAndGoesWithItsSegment(t *testing.T) {
 	l = reopenLog(t, cfg)
 	whole := l.Align(10, 1)
 	_, holed := l.Hole()
-	if _, vote, _ := l.HardState(); !whole || holed || l.FirstIndex() != 11 || l.LastIndex() != 30 || vote != 7 {
+	if _, vote, _ := l.HardState(); !whole || holed || l.FirstIndex() != 5 || l.LastIndex() != 30 || vote != 7 {
 		t.Fatalf("whole: %v, holed: %v, entries %d to %d, vote %d", whole, holed, l.FirstIndex(), l.LastIndex(), vote)
 	}
 	segment, ok := l.store.DamagedSegment()
@@ -304,5 +304,34 @@ func TestAGapCastsNoDoubtOnAnIdleLogsCommittedEntry(t *testing.T) {
 	flipByte(t, s, busy.slot(2).at)
 	if kept := reopenLog(t, cfg).LastIndex(); kept != 2 {
 		t.Errorf("the idle log keeps %d entries of 2", kept)
+	}
+}
+
+func TestEntriesAfterAHoleOutliveTheirSegments(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	l := fill(t, mustOpen(t, cfg), 30)
+	summarize(t, l)
+	for _, index := range []uint64{9, 10, 20} {
+		flipByte(t, l.store, l.slot(index).at+500)
+	}
+	l = reopenLog(t, cfg)
+	if l.Align(5, l.slot(5).term); l.FirstIndex() > 5 {
+		t.Fatalf("the log starts at %d, though another may need its applied entries", l.FirstIndex())
+	}
+	for range 2 {
+		for sealed := len(l.store.mu.segments); len(l.store.mu.segments) == sealed; {
+			summarize(t, l)
+		}
+		segment := uint64(l.store.mu.segments[len(l.store.mu.segments)-2].number)
+		l.Evacuate(segment, 5)
+		summarize(t, l)
+		must(t, l.store.DropThrough(segment))
+	}
+	l = reopenLog(t, cfg)
+	if hole, _ := l.Hole(); hole.First != 9 || hole.Last != 10 {
+		t.Fatalf("the first hole is %+v", hole)
+	}
+	if !mend(t, l, fill(t, mustOpen(t, config(vfs.NewMem())), 30)) || l.LastIndex() != 30 {
+		t.Fatalf("the log ends at %d", l.LastIndex())
 	}
 }

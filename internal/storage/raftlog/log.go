@@ -186,9 +186,10 @@ func (l *Log) Reset(index, term uint64) {
 
 // Summarize writes all that there is to know of the log but its entries. Whatever
 // is lost from the disk before that point, recovery can then tell what it was.
-func (l *Log) Summarize() {
-	b := bounds{base: l.base, baseTerm: l.baseTerm}
-	b.last, b.lastTerm = l.End()
+func (l *Log) Summarize() { l.summarizeThrough(l.End()) }
+
+func (l *Log) summarizeThrough(last, lastTerm uint64) {
+	b := bounds{base: l.base, baseTerm: l.baseTerm, last: last, lastTerm: lastTerm}
 	var buffer [128]byte
 	l.write(kindSummary, append(b.appendTo(buffer[:0]), l.meta...), l.term, l.vote, l.commit)
 	l.hardStateChanged = false

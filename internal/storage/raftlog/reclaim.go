@@ -64,6 +64,7 @@ func (l *Log) Evacuate(segment, durable uint64) {
 	if index := min(lastOld, durable); index > l.base {
 		l.forget(index, l.slot(index).term)
 	}
+	stranded := l.takeStranded()
 	if lastOld > l.base {
 		// An entry's record replaces all later entries, so those move too.
 		entries, err := l.Entries(l.FirstIndex(), l.LastIndex()+1, noLimit)
@@ -73,9 +74,7 @@ func (l *Log) Evacuate(segment, durable uint64) {
 		}
 		l.Append(entries)
 	}
-	if slices.ContainsFunc(l.stranded, func(s slot) bool { return !s.lost() && uint64(s.at.segment()) <= segment }) {
-		l.abandonStranded()
-	}
+	l.rewriteStranded(stranded)
 	l.Summarize() // This comes after the entries: see replayed.append.
 	l.writer.onceDurable(func(needs map[*Log]uint32) { needs[l] = max(needs[l], uint32(segment)+1) })
 }

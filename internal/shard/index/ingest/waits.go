@@ -152,7 +152,7 @@ func (in *Ingester) advance(s *source, lsn api.LSN, fetched *fetchTime) {
 		c.arrive()
 	}
 	if len(s.catchUps) > 0 {
-		in.term.After(0, func() { in.fetchIfNeeded(s) })
+		in.term.After(time.Microsecond, func() { in.fetchIfNeeded(s) })
 	}
 }
 

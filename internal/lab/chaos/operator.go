@@ -1,0 +1,70 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// A connected majority must serve unaided. So a run plays the operator only where the nodes cannot tell what happened from a
+// history in which going on would lose a write (journal/absent-voters.md). Any other wait keeps the cluster from healing, which fails the run.
+
+// The operator leaves the cluster to itself for this long.
+const patience = 5 * time.Second
+
+// doubts are what the nemesis has done since the cluster was last whole, and the nodes cannot see through.
+type doubts struct {
+	// lost names the node whose disk has lost writes, and shows it. Emptied says that it has lost them all.
+	lost    string
+	emptied bool
+	// The disks of the rebooted may be old copies.
+	rebooted []int
+	// demoted says that some faults have lasted long enough for a voter to be demoted.
+	demoted bool
+}
+
+// playOperator runs once every node runs again.
+func (n *nemesis) playOperator() {
+	if d := n.doubts; d.lost == "" || len(d.rebooted) == 0 && (!d.emptied || !d.demoted) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	gaveUp := false
+	for time.Sleep(patience); ctx.Err() == nil && n.whole(ctx) != nil; time.Sleep(200 * time.Millisecond) {
+		if status, err := n.Admin().Status(ctx, &api.StatusRequest{}); err != nil || !n.doubts.explain(status) {
+			continue
+		}
+		if _, err := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: []string{n.doubts.lost}}); err == nil && !gaveUp {
+			n.Say("  gave up what %s has lost", n.doubts.lost)
+			gaveUp = true
+			n.giveUps++
+		}
+	}
+}
+
+// explain reports whether some shard waits for the lost disk, and every such shard is right to.
+func (d doubts) explain(status *api.StatusReply) (waits bool) {
+	names := map[api.NodeID]string{}
+	for _, n := range status.Nodes {
+		names[n.Node.Id] = n.Node.Name
+	}
+	mayBeOld := func(m *api.Member) bool {
+		return names[m.Node] != d.lost && slices.ContainsFunc(d.rebooted, func(i int) bool { return name(i) == names[m.Node] })
+	}
+	for _, s := range status.Shards {
+		if !slices.ContainsFunc(s.WaitingFor, func(node api.NodeID) bool { return names[node] == d.lost }) {
+			continue
+		}
+		// Two disks are a majority only of three voters. In a move, count the fewest that there may be.
+		members := s.Shard.Members
+		staying := len(slices.DeleteFunc(slices.Clone(members), (*api.Member).GetLeaving)) - len(s.Shard.Joining)
+		if staying > 3 || !slices.ContainsFunc(members, mayBeOld) && (!d.emptied || !d.demoted) {
+			return false
+		}
+		waits = true
+	}
+	return waits
+}

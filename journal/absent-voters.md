@@ -1,0 +1,64 @@
+# Absent voters
+
+**The problem.** A machine that has rebooted may have an old disk, so its replicas ask the other voters ([restart-rule](restart-rule.md)). With one machine dead, a clean reboot of a second stopped
+three or five nodes until an operator acted, however long the first had been gone. An attack from outside showed it. Yet the two that were left had committed everything between them for all that time.
+
+**No rule has it both ways.** C is away, and A and B go on. Take these two histories.
+
+1. A reboots on its own disk, and meets B.
+2. B fails, C returns, and A and C commit a write. Then C goes again, A is set back to its disk of before, and meets B.
+
+A and B hold the same bytes in both. So either A waits in the first, or A and C must not commit in the second. All that we can choose is when to change from the one to the other.
+
+| Option | Verdict |
+|---|---|
+| Never (7519856) | A dead machine makes every later reboot an outage, and in Kubernetes every new pod is a reboot. |
+| At once, as pledges did (b829bca) | Two pauses in turn stop a connected majority. |
+| When the catalog marks the node away | That is five minutes by default. It also needs the catalog, and where it is set to 5 s a pause of 8 s counts. |
+| **After ten seconds, by each shard's leader** (chosen) | It outlasts a pause, a restart of a process and most cuts. What is absent for longer has mostly rebooted, and then cannot stand in for another anyway, since it needs both answers itself. |
+| Besides, at a planned stop: bind only the node that stops | It would cover the first ten seconds for planned reboots. It is pledges again, beside the log. Not built. |
+
+Only the chosen one was built this time. Ten seconds is a judgement, and no measurement.
+
+**How.** The leader logs that the absent voter is *demoted*, which is a change of Raft's configuration, and promotes it again as soon as its node answers. It demotes only when a bare majority of an odd number is left:
+one of three, or one of the two absent of five. So a majority stays as large, and a write has as many copies. Demoting both of five would have left writes on two disks. Four voters can spare one answer, just as five can.
+
+**What it costs.**
+
+- From the demotion until the promotion, the absent replica cannot stand in for another. If one of the majority fails first, the shard waits for that one, and for an operator if it is lost.
+- A reboot within ten seconds of a death still waits for the dead machine or an operator, and so does a loss of power from which one machine never returns.
+- Two small entries in each of the node's shards ten seconds after it goes, and two when it returns. Nothing happens during the failover itself.
+
+**Our wrong guess** was that turning the voter into a learner is all it takes. `model/demotion.pml` breaks without each of these.
+
+- *The seal.* A follower that has logged the demotion and not applied it can still win an election with the demoted one. So that is asked until a further entry is committed. Moves had such an entry already,
+  but only the leader knew which it was. It is now a change of the group, which every replica can see.
+- *Nothing is sent to a replica whose vote is being changed.* A learner reports no log to a replica that recovers, since it could not campaign with it. But Raft lets a replica's acknowledgement commit an entry both just after its demotion
+  and just before it hears of its promotion. That did no harm from three voters to four, where another voter has the entry too. From two to three it loses a write, and a cluster that grew from one founder had that hole already.
+- *A logged promotion counts.* The third replica may never hear that it was committed.
+
+The simulation catches the last of those, and a leader that never demotes. The first two need a coincidence of a few milliseconds, and are held by the model alone.
+
+## Where only an operator can help
+
+The simulation used to give up a lost disk whenever any other machine had rebooted, which could hide a needless wait. It now judges each waiting shard from the disks and from its own faults, and acts only if all are in one of three cases.
+In each, the nodes that run hold the same bytes as in a history where going on loses a write. `chaos` does the same, by what it has done and what `status` shows. Both count how often.
+
+| What happened | The history that looks the same |
+|---|---|
+| C is lost or emptied, and A reboots before C is demoted | A and C committed a write without B, and A's disk is a copy from before. C may be only unmounted, so waiting can help. |
+| B's log loses entries that no other has, and A reboots | A and B committed those without C, and A's disk is a copy from before. |
+| B is lost while C is demoted | B is only cut off, and may yet vouch for an old copy of A: the second history above. |
+
+In seeds 1 to 1,000 the simulation played the operator 104, 31 and 32 times for these. Half of its schedules demote after a second or less, and its faults are aimed at such coincidences, so that is no measure of real life.
+
+**What the stricter rule found,** with the stalls that were known. All are mended.
+
+| Stall | Cause |
+|---|---|
+| Two damaged logs never mended each other (seeds 660003013, 660003938 and 660007113 at 7519856) | Compaction dropped the entries after a hole before the other node could be reached, though some were last copies. They are now written anew, like any others. |
+| The same, for one entry | A start forgot all applied entries of a damaged log, and the other log needed one. It now forgets them only up to the last that is lost. |
+| A new shard's replica waited for a lost machine after its process restarted (seed 660030019) | Its log had not been synced, and the saved view might have been older than the log, listing a replica that had come and gone. The log now notes the view's version before anything is removed by it. |
+| Four or five voters waited for a dead one's longer log | The other answers were enough. Its answer is now dropped. |
+| Five voters spared no answer while one was being removed | A majority of four is still three. |
+| A replica waited for a dead node that its old view did not have it watch | It took the node for alive. |

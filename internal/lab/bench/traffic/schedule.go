@@ -1,10 +1,17 @@
 package traffic
 
 import (
+	"context"
+	"errors"
+	"math"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 const (
@@ -13,7 +20,75 @@ const (
 	minProbes, maxProbes = 2, 50
 	// So many bare round trips are timed each second, at most one for each operation.
 	floorRate = 500
+	// One goroutine hands out at most so many operations a second. It must wake a worker for each.
+	dispatcherRate = 50_000
+	maxIdle        = 512
+	// The schedule looks at its context at least this often.
+	longestSleep = 50 * time.Millisecond
 )
+
+var errNoWorker = errors.New("the generator has too many calls in flight")
+
+// Generator drives one store with one part of the traffic.
+type Generator struct {
+	// Store loads and audits. Clients get the measured operations, at random, and are only Store unless replaced.
+	Store   Store
+	Clients []Store
+	Data    *quillmart.Data
+	Part    quillmart.Part
+	Oracle  *oracle.Oracle
+	// MaxInFlight bounds the workers.
+	MaxInFlight int
+
+	epoch time.Time
+	runs  uint64
+	seen  sightings
+	// The audit has waited in vain for an index once, and will not again.
+	diverged atomic.Bool
+}
+
+// New returns a generator for an empty store. Follow with Load or Resume.
+func New(store Store, data *quillmart.Data, part quillmart.Part, maxInFlight int) *Generator {
+	return &Generator{
+		Store: store, Clients: []Store{store}, Data: data, Part: part, Oracle: oracle.New(data, part), MaxInFlight: maxInFlight,
+		epoch: time.Now(), seen: newSightings(),
+	}
+}
+
+func (g *Generator) now() oracle.Time { return g.time(time.Now()) }
+
+func (g *Generator) time(t time.Time) oracle.Time {
+	return oracle.Time(g.epoch.UnixMicro()).Add(t.Sub(g.epoch))
+}
+
+// Phase is a time of even load.
+type Phase struct {
+	// Rate is in operations per second, of all parts together.
+	Rate     float64
+	Duration time.Duration
+}
+
+// Plan describes a run.
+type Plan struct {
+	Mix    Mix
+	Phases []Phase
+	// The recorder's time begins at Start, and the first phase this much earlier.
+	Start    time.Time
+	Warmup   time.Duration
+	Recorder *report.Recorder
+	// Giant is the share of the merchants' traffic that goes to the last of them, who is otherwise the quietest.
+	Giant float64
+	// Bystanders may be nil.
+	Bystanders Bystanders
+	// RoundTrip, unless nil, makes a bare one. It is scheduled and timed like an operation.
+	RoundTrip func() error
+}
+
+// Errors describes the failed operations of a run, by their code.
+type Errors struct {
+	Counts   map[string]int64
+	Examples map[string]string
+}
 
 // job is an operation or a probe, with the choices that need the schedule's memory.
 type job struct {
@@ -23,81 +98,104 @@ type job struct {
 	recent   bool
 }
 
-// schedule gives out a run's jobs in the order of their times, which no answer can change.
-// It spaces operations evenly, with the parts taking turns.
-type schedule struct {
+type run struct {
+	*Generator
+	Plan
+	start    oracle.Time
+	followed float64
+
+	finished sync.WaitGroup
+	failures struct {
+		sync.Mutex
+		Errors
+	}
+}
+
+// dispatcher keeps a share of the schedule, with workers of its own.
+type dispatcher struct {
 	*run
-	rng *rand.Rand
-	// The phase in hand lasts from one time to the other, and later has those after it.
-	from, to oracle.Time
-	later    []Phase
-	// These are in microseconds from the phase's beginning.
-	operations, probes, floors beat
-	// last is when the latest operation is due, and with it any probe or round trip that follows.
-	last oracle.Time
+	index, count int
+	rng          *rand.Rand
+	jobs         chan job
+	// Of the workers, so many wait for a job.
+	workers, idle atomic.Int64
 	// The merchants of the latest creates, in a ring.
 	creators []int32
 	created  int
 }
 
-type beat struct{ next, gap float64 }
-
-// passed reports whether the beat comes before a time, and if so moves it on.
-func (b *beat) passed(time float64) bool {
-	if b.next >= time {
-		return false
+// Run sends the load, and returns when every call has ended. If ctx ends, it
+// sends no more, but lets calls finish so that their outcomes are known.
+func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
+	g.runs++
+	r := &run{Generator: g, Plan: plan, start: g.time(plan.Start), followed: plan.Mix.followed()}
+	r.failures.Errors = Errors{map[string]int64{}, map[string]string{}}
+	count := 1
+	for _, phase := range plan.Phases {
+		count = max(count, int(math.Ceil(phase.Rate/float64(g.Part.Count)/dispatcherRate)))
 	}
-	b.next += b.gap
-	return true
-}
-
-func newSchedule(r *run, rng *rand.Rand) *schedule {
-	s := &schedule{run: r, rng: rng, to: r.start, later: r.Phases}
-	s.beginPhase(r.start.Add(-r.Warmup))
-	return s
-}
-
-func (s *schedule) beginPhase(from oracle.Time) {
-	phase := s.later[0]
-	s.from, s.to, s.later = from, s.to.Add(phase.Duration), s.later[1:]
-	rate := phase.Rate / float64(s.Part.Count)
-	gap := 1e6 / (rate * s.Mix.scheduled())
-	s.operations = beat{gap * float64(s.Part.Index) / float64(s.Part.Count), gap}
-	// At low rates these come once for each operation, and no more often.
-	s.probes = beat{s.operations.next, max(gap, 1e6/min(max(rate/opsPerProbe, minProbes), maxProbes))}
-	s.floors = beat{s.operations.next, max(gap, 1e6/floorRate)}
-	s.creators, s.created = make([]int32, 1+int(rate*oracle.Recent.Seconds()*s.Mix[report.Create]/s.Mix.total())), 0
-}
-
-// next reports false once the last phase is over.
-func (s *schedule) next() (job, bool) {
-	if s.probes.passed(s.operations.next) {
-		return s.drawProbe(s.last), true
-	}
-	if s.RoundTrip != nil && s.floors.passed(s.operations.next) {
-		return job{kind: report.Floor, due: s.last}, true
-	}
-	for s.from+oracle.Time(s.operations.next) >= s.to {
-		if len(s.later) == 0 {
-			return job{}, false
+	for i := range count {
+		d := &dispatcher{
+			run: r, index: i, count: count, jobs: make(chan job),
+			rng: rand.New(rand.NewPCG(g.Data.Seed, uint64(i)<<48|g.runs<<32|uint64(g.Part.Index))),
 		}
-		s.beginPhase(s.to)
+		r.finished.Go(func() { d.keep(ctx) })
 	}
-	s.last = s.from + oracle.Time(s.operations.next)
-	s.operations.next += s.operations.gap
-	return s.draw(s.last), true
+	r.finished.Wait()
+	return r.failures.Errors
 }
 
-func (s *schedule) draw(due oracle.Time) job {
-	j := job{kind: s.Mix.draw(s.rng.Float64()), due: due}
+func (d *dispatcher) keep(ctx context.Context) {
+	defer close(d.jobs)
+	from, to := d.start.Add(-d.Warmup), d.start
+	for _, phase := range d.Phases {
+		to = to.Add(phase.Duration)
+		d.schedule(ctx, phase.Rate/float64(d.Part.Count), from, to)
+		from = to
+	}
+}
+
+// schedule spaces operations evenly, with the parts and their dispatchers taking turns.
+func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to oracle.Time) {
+	rate, turns := partRate/float64(d.count), float64(d.Part.Count)*float64(d.count)
+	gap := 1e6 / (rate * d.Mix.scheduled())
+	probeGap := 1e6 * float64(d.count) / min(max(partRate/opsPerProbe, minProbes), maxProbes)
+	d.creators = make([]int32, 1+int(rate*oracle.Recent.Seconds()*d.Mix[report.Create]/d.Mix.total()))
+	d.created = 0
+
+	next := gap * float64(d.Part.Index+int64(d.index)*d.Part.Count) / turns
+	nextProbe := probeGap * float64(d.index) / float64(d.count)
+	floorGap, nextFloor := 1e6*float64(d.count)/floorRate, 0.0
+	for due := from + oracle.Time(next); due < to && ctx.Err() == nil; {
+		now := d.now()
+		if due > now {
+			sleep(min(due.Sub(now), longestSleep))
+			continue
+		}
+		for ; due <= now && due < to; due = from + oracle.Time(next) {
+			d.dispatch(d.draw(due))
+			if next += gap; next > nextProbe {
+				nextProbe += probeGap
+				d.dispatch(d.drawProbe(due))
+			}
+			if d.RoundTrip != nil && next > nextFloor {
+				nextFloor += floorGap
+				d.dispatch(job{kind: report.Floor, due: due})
+			}
+		}
+	}
+}
+
+func (d *dispatcher) draw(due oracle.Time) job {
+	j := job{kind: d.Mix.draw(d.rng.Float64()), due: due}
 	switch j.kind {
 	case report.Create:
-		j.merchant = s.drawMerchant(s.rng)
-		s.creators[s.created%len(s.creators)] = int32(j.merchant)
-		s.created++
+		j.merchant = d.drawMerchant(d.rng)
+		d.creators[d.created%len(d.creators)] = int32(j.merchant)
+		d.created++
 	case report.Close:
-		if j.recent = s.created > 0 && s.rng.IntN(2) == 0; j.recent {
-			j.merchant = int64(s.creators[s.rng.IntN(min(s.created, len(s.creators)))])
+		if j.recent = d.created > 0 && d.rng.IntN(2) == 0; j.recent {
+			j.merchant = int64(d.creators[d.rng.IntN(min(d.created, len(d.creators)))])
 		}
 	}
 	return j
@@ -110,9 +208,40 @@ func (r *run) drawMerchant(rng *rand.Rand) int64 {
 	return r.Data.Merchant(rng.Float64())
 }
 
-func (s *schedule) drawProbe(due oracle.Time) job {
-	if s.Mix[report.StatusList] > 0 && s.rng.IntN(2) == 0 {
+func (d *dispatcher) drawProbe(due oracle.Time) job {
+	if d.Mix[report.StatusList] > 0 && d.rng.IntN(2) == 0 {
 		return job{kind: report.StatusVisible, due: due}
 	}
 	return job{kind: report.Visible, due: due}
+}
+
+func (d *dispatcher) dispatch(j job) {
+	select {
+	case d.jobs <- j:
+		return
+	default:
+	}
+	if int(d.workers.Load())*d.count < d.MaxInFlight {
+		d.workers.Add(1)
+		w := &worker{run: d.run, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0))}
+		d.finished.Go(func() { d.employ(w, j) })
+	} else if j.kind < report.Operations {
+		d.finish(j.kind, j.due, j.due, errNoWorker)
+	}
+}
+
+// employ lets a worker go once many are idle. The thousands that a stall leaves behind
+// would make each later collection of the generator's own garbage look like another.
+func (d *dispatcher) employ(w *worker, j job) {
+	defer d.workers.Add(-1)
+	for open := true; open; d.idle.Add(-1) {
+		w.do(j)
+		if open = d.idle.Add(1) <= maxIdle; open {
+			j, open = <-d.jobs
+		}
+	}
+}
+
+func (r *run) record(kind report.Kind, from, to oracle.Time, failed bool) {
+	r.Recorder.Record(kind, from.Sub(r.start), to.Sub(r.start), failed)
 }

@@ -1,9 +1,9 @@
 // Package traffic sends Quillmart's mix to a store, and has an oracle check every answer.
 //
-// The load is open: a schedule that no answer can delay gives each operation its time.
-// An idle worker takes the next one and sleeps until then, and more are started so
-// that some always do. A wait counts from the scheduled send. An operation that
-// finds too many calls under way counts as an error.
+// The load is open: one goroutine keeps a schedule that no answer can delay, and
+// hands each operation to an idle worker. A wait counts from the scheduled
+// send. Workers are started as needed, up to a bound, and an operation that
+// finds none counts as an error.
 package traffic
 
 import (

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,12 +24,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
 const (
-	// The generator's heap is small and its garbage is not. Memory that is never
-	// touched makes it collect about once a second at full rate, instead of twenty times.
-	ballastBytes = 512 << 20
+	// The generator plans for at most so much memory.
+	maxMemory = 4 << 30
 	// Progress is logged this often.
 	logInterval = 10 * time.Second
 )
@@ -52,7 +53,6 @@ type Runner struct {
 	ownCPUs []int
 
 	generator *traffic.Generator
-	ballast   []byte
 	// byStatus says that the audit is to cover that index.
 	byStatus bool
 }
@@ -62,8 +62,18 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 	if err := options.settle(); err != nil {
 		return nil, err
 	}
-	return &Runner{Options: options, Log: log, ballast: make([]byte, ballastBytes)}, nil
+	tuneRuntime()
+	return &Runner{Options: options, Log: log}, nil
 }
+
+// tuneRuntime gives the generator a node's heap. Its own is small and its garbage is not, so it would collect
+// twenty times a second. And on a virtual machine, to touch a page for the first time costs as much as a call does.
+var tuneRuntime = sync.OnceFunc(func() {
+	bytes := min(memory.DefaultMemory(), maxMemory)
+	touchPages := memory.UseHugePages(bytes)
+	memory.PaceCollector(bytes)
+	go touchPages(context.Background()) // It ends with the process.
+})
 
 func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\n", args...) }
 

@@ -48,7 +48,8 @@ type Space interface {
 	Commit()
 	// Snapshot returns the space as of its last Commit.
 	Snapshot() Snapshot
-	// Committed is a Snapshot that costs nothing, and may or may not see later commits.
+	// Committed costs nothing, and any goroutine may read it. It is for bringing keys into
+	// memory: while the space is being written it is no one state, and may lack the latest commits.
 	Committed() Reader
 	// Close discards what is not committed.
 	Close()

@@ -4,6 +4,7 @@ package pebblekv
 
 import (
 	"encoding/binary"
+	"flag"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -17,11 +18,16 @@ import (
 
 // One of nine Quillmart nodes holds about this much.
 const (
-	baseSpaces     = 100
-	indexSpaces    = 25
-	initialRecords = 400_000
-	merchants      = 3000
-	trimEvery      = 2000
+	baseSpaces   = 100
+	indexSpaces  = 25
+	initialBytes = 120_000_000
+	merchants    = 3000
+	trimEvery    = 2000
+)
+
+var (
+	recordBytes = flag.Int("record-bytes", 300, "the size of a record in the benchmarks")
+	randomKeys  = flag.Bool("random-keys", false, "the benchmarks' new records fall anywhere, and not after the others")
 )
 
 // A workload makes the reads and writes of a node's replicas, without Raft.
@@ -45,7 +51,7 @@ func newWorkload(e *Engine) *workload {
 	for i := range w.index {
 		w.index[i] = e.Space(uint64(baseSpaces + i))
 	}
-	for range initialRecords {
+	for range initialBytes / *recordBytes {
 		w.create()
 	}
 	return w
@@ -59,17 +65,24 @@ func (w *workload) keyOf(kind byte, numbers ...uint64) []byte {
 	return w.key
 }
 
-func (w *workload) recordKey(id uint64) []byte { return w.keyOf('r', id*0x9e3779b97f4a7c15) }
+func (w *workload) recordKey(id uint64) []byte {
+	if *randomKeys {
+		id *= 0x9e3779b97f4a7c15
+	}
+	return w.keyOf('r', id)
+}
 
-// write stores a record of 300 bytes, of which a third repeats, with its change and request id.
+// write stores a record, of which 100 bytes repeat, with its change and a rising request id.
 func (w *workload) write(id uint64) {
 	shard := id % baseSpaces
 	s := w.base[shard]
-	request := [2]uint64{w.rng.Uint64(), w.rng.Uint64()}
-	s.Get(w.keyOf('q', request[:]...))
-	before := s.Get(w.recordKey(id))
+	request := [2]uint64{w.lsn[shard], w.rng.Uint64()}
+	var before []byte
+	if id < w.records || *randomKeys {
+		before = s.Get(w.recordKey(id))
+	}
 	w.doc = append(w.doc[:0], "id....merchant_id....buyer_id....status....open....created_at....total....note....shipping_address.."...)
-	for range 25 {
+	for len(w.doc) < *recordBytes {
 		w.doc = binary.BigEndian.AppendUint64(w.doc, w.rng.Uint64()&0x0f0f0f0f0f0f0f0f|0x6060606060606060)
 	}
 	s.Set(w.recordKey(id), w.doc)
@@ -160,12 +173,21 @@ var settings = []struct {
 	{"L0 threshold 4", func(o *pebble.Options) { o.L0CompactionThreshold = 4 }},
 	{"columnar blocks", func(o *pebble.Options) { o.Experimental.EnableColumnarBlocks = func() bool { return true } }},
 	{"no tombstone compactions", func(o *pebble.Options) { o.Experimental.TombstoneDenseCompactionThreshold = -1 }},
-	{"separate values", func(o *pebble.Options) {
+	{"separate values", separate(10, 0.3)},
+	{"separate deeply", separate(40, 0.3)},
+	{"separate for good", separate(1000, 1)},
+	{"base level 8", func(o *pebble.Options) { o.LBaseMaxBytes *= 2 }},
+	{"base level 1", func(o *pebble.Options) { o.LBaseMaxBytes /= 4 }},
+	{"minlz", compression(sstable.FastestCompression)},
+}
+
+func separate(depth int, garbage float64) func(*pebble.Options) {
+	return func(o *pebble.Options) {
 		o.Experimental.EnableColumnarBlocks = func() bool { return true } // It has no effect without.
 		o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 200, MaxBlobReferenceDepth: 10, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3}
+			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1000, MaxBlobReferenceDepth: depth, RewriteMinimumAge: 10 * time.Second, TargetGarbageRatio: garbage}
 		}
-	}},
+	}
 }
 
 // BenchmarkWrite reports what one replica spends on a write, compactions
@@ -197,6 +219,10 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MB")
 			b.ReportMetric(float64(stats.MemoryBytes>>20), "memory-MB")
 			b.ReportMetric(float64(stats.WriteStalls), "stalls")
+			b.ReportMetric(float64(stats.CompactionDebt>>20), "debt-MB")
+			if testing.Verbose() {
+				b.Log(e.db.Metrics())
+			}
 			must(b, e.Close())
 		})
 	}
@@ -206,4 +232,69 @@ func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkPage reads 50 rows from a random place, either way, among 1,000 rows between which a million have been deleted.
+func BenchmarkPage(b *testing.B) {
+	const rows = 1_001_000
+	ends := func(n int) bool { return n < 500 || n >= rows-500 }
+	spread := func(n int) bool { return n%1001 == 0 }
+	for _, shape := range []struct {
+		name            string
+		stays           func(int) bool
+		clean, shuffled bool
+	}{
+		{"clean", spread, true, false},
+		{"one run", ends, false, false},
+		{"one run in random order", ends, false, true},
+		{"a run after each row", spread, false, false},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			e, err := Open(Config{Dir: b.TempDir(), MemoryBytes: 2 << 30})
+			must(b, err)
+			s, rng := e.Space(1), rand.New(rand.NewPCG(1, 2))
+			commit := func() {
+				if s.Pending() >= 24<<10 {
+					s.Commit()
+					e.drain() // No shard outruns the queue's writer as this loop would.
+				}
+			}
+			var staying, leaving []int
+			for n := range rows {
+				if shape.stays(n) {
+					staying = append(staying, n)
+				} else if shape.clean {
+					continue
+				} else {
+					leaving = append(leaving, n)
+				}
+				s.Set(rowKey(n), make([]byte, 30))
+				commit()
+			}
+			if shape.shuffled {
+				rng.Shuffle(len(leaving), func(i, j int) { leaving[i], leaving[j] = leaving[j], leaving[i] })
+			}
+			start := time.Now()
+			for _, n := range leaving {
+				s.Delete(rowKey(n))
+				commit()
+			}
+			s.Commit()
+			e.drain()
+			deleting := time.Since(start)
+			var worst time.Duration
+			for b.Loop() {
+				start, from := time.Now(), staying[475+rng.IntN(50)]
+				if rng.IntN(2) == 0 {
+					readRows(s, from, rows, false, 50)
+				} else {
+					readRows(s, 0, from, true, 50)
+				}
+				worst = max(worst, time.Since(start))
+			}
+			b.ReportMetric(float64(worst.Microseconds()), "worst-µs")
+			b.ReportMetric(float64(deleting)/rows, "ns/delete")
+			must(b, e.Close())
+		})
+	}
 }

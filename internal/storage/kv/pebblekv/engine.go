@@ -1,8 +1,8 @@
 // Package pebblekv is the kv.Engine of real nodes: one Pebble database without
 // a write-ahead log, in which a space is the keys that begin with its id.
 //
-// Pebble flushes whole memtables, oldest first, and a batch lies in one
-// memtable. So a crash keeps a prefix of all commits, whatever their spaces.
+// Commits reach Pebble in order (queue.go). It flushes whole memtables, oldest first,
+// and a batch lies in one memtable. So a crash keeps a prefix of all commits, whatever their spaces.
 //
 // Damage to the files costs at most the spaces that it touches: see repair.go and manifest.go.
 package pebblekv
@@ -53,6 +53,7 @@ type Engine struct {
 	db      *pebble.DB
 	tables  sstable.WriterOptions // for fillers
 	crew    *stopper.Crew
+	queue   commitQueue
 	garbage garbage
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
@@ -75,6 +76,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	options := e.options()
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
+	e.queue = commitQueue{limit: int64(options.MemTableSize / 2), begun: make(chan struct{}, 1), gathered: make(chan struct{}, 1)}
 	var err error
 	e.db, err = pebble.Open(cfg.Dir, options)
 	if err != nil {
@@ -88,6 +90,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	if err := errors.Join(cfg.FS.RemoveAll(filling), cfg.FS.MkdirAll(filling, 0o750)); err != nil {
 		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
+	e.crew.Go(e.writeCommits)
 	return e, nil
 }
 
@@ -118,11 +121,13 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	return &space{view: view{engine: e, id: id, base: e.db}, usage: e.garbage.track(id)}
+	e.drain() // It may have been open before.
+	return &space{view: view{e, id, e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id), probe: probe{gap: minProbeGap}}
 }
 
 // Spaces lists the spaces that hold any key.
 func (e *Engine) Spaces() []uint64 {
+	e.drain()
 	it, err := e.db.NewIter(nil)
 	e.must(err)
 	var ids []uint64
@@ -144,13 +149,17 @@ func (e *Engine) Drop(id uint64) {
 }
 
 // Flush returns once every earlier commit is durable.
-func (e *Engine) Flush() { e.must(e.db.Flush()) }
+func (e *Engine) Flush() {
+	e.drain()
+	e.must(e.db.Flush())
+}
 
 // Close flushes, so that the next start has little to replay. All snapshots
 // must have been closed.
 func (e *Engine) Close() error {
 	e.serving.Store(false)
 	e.crew.Stop()
+	e.drain()
 	return errors.Join(e.db.Flush(), e.db.Close())
 }
 

@@ -58,6 +58,7 @@ func (f *filler) Flush() {
 	if e := f.engine; f.table != nil {
 		e.must(f.table.Close())
 		f.table = nil
+		e.drain() // A salvage drops a space before it fills it again.
 		e.must(e.db.Ingest(context.Background(), []string{f.path}))
 	}
 }

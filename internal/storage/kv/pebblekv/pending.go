@@ -2,11 +2,12 @@ package pebblekv
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 )
 
-// pending holds a space's writes until they are committed: for each key the last
+// pending holds a space's writes until Pebble has them: for each key the last
 // one alone, in key order. Pebble inserts a sorted batch much faster than a
 // random one, and a few hundred keys in a slice are searched faster than in its
 // indexed batch.
@@ -30,11 +31,27 @@ func (r keyRange) contains(key []byte) bool {
 	return bytes.Compare(key, r.lower) >= 0 && bytes.Compare(key, r.upper) < 0
 }
 
+func (r keyRange) empty() bool { return bytes.Compare(r.lower, r.upper) >= 0 }
+
+func (r keyRange) overlaps(o keyRange) bool {
+	return bytes.Compare(r.lower, o.upper) < 0 && bytes.Compare(o.lower, r.upper) < 0
+}
+
+func (r keyRange) adjoins(next keyRange) bool { return bytes.Equal(r.upper, next.lower) }
+
 func (p *pending) key(w write) []byte   { return p.bytes[w.start:w.value:w.value] }
 func (p *pending) value(w write) []byte { return p.bytes[w.value:w.end:w.end] }
 
+// maxInserted is the most fresh writes that are placed one by one, which takes quadratic time.
+const maxInserted = 1000
+
 // settle moves the fresh writes to their places.
 func (p *pending) settle() {
+	if len(p.fresh) > maxInserted {
+		p.writes = append(p.writes, p.fresh...)
+		slices.SortFunc(p.writes, func(a, b write) int { return cmp.Or(bytes.Compare(p.key(a), p.key(b)), cmp.Compare(b.start, a.start)) })
+		p.writes, p.fresh = slices.CompactFunc(p.writes, func(a, b write) bool { return bytes.Equal(p.key(a), p.key(b)) }), nil
+	}
 	for _, w := range p.fresh {
 		if i, found := p.place(p.key(w)); found {
 			p.writes[i] = w
@@ -80,12 +97,36 @@ func (p *pending) clear(r keyRange) {
 	p.cleared = append(p.cleared, keyRange{kept[:len(r.lower)], kept[len(r.lower):]})
 }
 
-// maxIdleBytes is the largest buffer that a space keeps between commits.
-const maxIdleBytes = 64 << 10
-
-func (p *pending) reset() {
-	if cap(p.bytes) > maxIdleBytes {
-		*p = pending{}
+// get returns the value that the writes leave a key with, if they decide it. That is nil for a deleted key.
+func (p *pending) get(key []byte) (value []byte, decided bool) {
+	if i, found := p.search(key); found {
+		return append([]byte(nil), p.value(p.writes[i])...), true
 	}
-	p.bytes, p.writes, p.cleared = p.bytes[:0], p.writes[:0], nil
+	return nil, p.isCleared(key)
+}
+
+func (p *pending) touches(r keyRange) bool {
+	from, to := p.span(r)
+	return from < to || slices.ContainsFunc(p.cleared, r.overlaps)
+}
+
+func (p *pending) setsAny(r keyRange) bool {
+	from, to := p.span(r)
+	return slices.ContainsFunc(p.writes[from:to], func(w write) bool { return w.end > w.value })
+}
+
+// redo copies what later writes do to a range.
+func (p *pending) redo(later *pending, r keyRange) {
+	for _, cleared := range later.cleared {
+		p.clear(cleared)
+	}
+	from, to := later.span(r)
+	for _, w := range later.writes[from:to] {
+		p.set(later.key(w), later.value(w))
+	}
+}
+
+// emptied returns no writes, in the same buffers.
+func (p *pending) emptied() *pending {
+	return &pending{bytes: p.bytes[:0], writes: p.writes[:0], fresh: p.fresh[:0]}
 }

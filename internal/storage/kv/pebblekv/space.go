@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -25,26 +26,21 @@ func storedRange(space uint64, lo, hi []byte) (keyRange, bool) {
 	if hi == nil {
 		r.upper[prefixBytes-1] = 1
 	}
-	return r, bytes.Compare(r.lower, r.upper) < 0
+	return r, !r.empty()
 }
 
-// A view reads one space: pending writes on top of the database, or none on top of a snapshot.
+// A view reads what Pebble has of one space, now or in a snapshot.
 type view struct {
-	engine  *Engine
-	id      uint64
-	base    pebble.Reader
-	pending pending
+	engine *Engine
+	id     uint64
+	base   pebble.Reader
+	// holes are those of the space as it is now, so a snapshot has none.
+	holes *holes
 }
 
 func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) }
 
 func (v *view) get(key []byte) []byte {
-	if i, found := v.pending.search(key); found {
-		return append([]byte(nil), v.pending.value(v.pending.writes[i])...)
-	}
-	if v.pending.isCleared(key) {
-		return nil
-	}
 	value, closer, err := v.base.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -55,48 +51,62 @@ func (v *view) get(key []byte) []byte {
 	return value
 }
 
-// Scan merges the pending writes with the stored keys.
 func (v *view) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
-	r, ok := storedRange(v.id, lo, hi)
-	if !ok {
-		return
+	if r, ok := storedRange(v.id, lo, hi); ok {
+		merge(&cursor{view: v, rest: r, reverse: reverse}, &pending{}, visit)
 	}
-	it, err := v.base.NewIter(&pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper})
-	v.engine.must(err)
-	p := &v.pending
-	i, end := p.span(r)
-	first, next, step := (*pebble.Iterator).First, (*pebble.Iterator).Next, 1
-	if reverse {
-		first, next, step, i, end = (*pebble.Iterator).Last, (*pebble.Iterator).Prev, -1, end-1, i-1
+}
+
+// merge visits a new cursor's keys, as later writes have left them.
+func merge(c *cursor, p *pending, visit func(key, value []byte) bool) {
+	i, end := p.span(c.rest)
+	step := 1
+	if c.reverse {
+		step, i, end = -1, end-1, i-1
 	}
-	for stored, more := first(it), true; more && (stored || i != end); {
-		// An iterator that fails must not look like one that has ended.
-		order := -1 // of the pending write, against the stored key
+	for stored, more := c.first(), true; more && (stored || i != end); {
+		order := 1 // of the pending write, against the stored key
 		if !stored {
-			v.engine.must(it.Error())
-		} else if order = 1; i != end {
-			order = step * bytes.Compare(p.key(p.writes[i]), it.Key())
+			order = -1
+		} else if i != end {
+			order = step * bytes.Compare(p.key(p.writes[i]), c.it.Key())
 		}
 		if order <= 0 {
 			value := p.value(p.writes[i])
 			more = len(value) == 0 || visit(p.key(p.writes[i])[prefixBytes:], value)
 			i += step
-		} else if !p.isCleared(it.Key()) {
-			value, err := it.ValueAndErr()
-			v.engine.must(err)
-			more = visit(it.Key()[prefixBytes:], value)
+		} else if !p.isCleared(c.it.Key()) {
+			value, err := c.it.ValueAndErr()
+			c.engine.must(err)
+			more = visit(c.it.Key()[prefixBytes:], value)
 		}
 		if more && order >= 0 {
-			stored = next(it)
+			stored = c.next()
 		}
 	}
-	v.engine.must(it.Close())
+	c.close()
 }
 
+const (
+	// maxIdleBytes is the largest buffer that a space uses again.
+	maxIdleBytes = 64 << 10
+	// A space's reads look through all of its queued commits, so with this many it waits for the oldest.
+	maxQueuedCommits = 64
+)
+
+// A space reads its pending writes, then its commits that are still in the queue, and then Pebble.
+//
+// It looks at its commits from the newest back, and before it turns to Pebble. Once it comes to
+// one that is written, Pebble has all earlier ones too. Pebble may get the later ones meanwhile, which changes nothing.
 type space struct {
 	view
+	pending *pending
+	commits []*commit
+	// spare, unless nil, is the last commit's writes, whose buffers are free once it is written.
+	spare   *pending
 	scratch []byte
 	usage   *usage
+	probe   probe
 }
 
 func (s *space) stored(key []byte) []byte {
@@ -104,11 +114,10 @@ func (s *space) stored(key []byte) []byte {
 	return s.scratch
 }
 
-func (s *space) Get(key []byte) []byte { return s.get(s.stored(key)) }
 func (s *space) Set(key, value []byte) { s.pending.set(s.stored(key), value) }
 func (s *space) Delete(key []byte)     { s.pending.set(s.stored(key), nil) }
 func (s *space) Pending() int          { return len(s.pending.bytes) }
-func (s *space) Close()                { s.pending = pending{} }
+func (s *space) Close()                { s.pending, s.spare = &pending{}, nil }
 
 func (s *space) DeleteRange(lo, hi []byte) {
 	if r, ok := storedRange(s.id, lo, hi); ok {
@@ -116,38 +125,98 @@ func (s *space) DeleteRange(lo, hi []byte) {
 	}
 }
 
+// queued yields the writes of the commits that Pebble may lack, the newest first.
+func (s *space) queued(yield func(*pending) bool) {
+	for _, c := range slices.Backward(s.commits) {
+		if p := c.writes.Load(); p == nil || !yield(p) {
+			return
+		}
+	}
+}
+
+func (s *space) Get(key []byte) []byte {
+	key = s.stored(key)
+	if value, decided := s.pending.get(key); decided {
+		return value
+	}
+	for p := range s.queued {
+		if value, decided := p.get(key); decided {
+			return value
+		}
+	}
+	return s.get(key)
+}
+
+func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
+	r, ok := storedRange(s.id, lo, hi)
+	if !ok {
+		return
+	}
+	queued, later := s.queuedIn(r), s.pending
+	if len(queued) > 0 {
+		later = &pending{}
+		for _, p := range slices.Backward(queued) {
+			later.redo(p, r)
+		}
+		later.redo(s.pending, r)
+	}
+	merge(&cursor{view: &s.view, rest: r, reverse: reverse, findsHoles: true, queued: queued}, later, visit)
+}
+
+func (s *space) queuedIn(r keyRange) (touching []*pending) {
+	for p := range s.queued {
+		if p.touches(r) {
+			touching = append(touching, p)
+		}
+	}
+	return touching
+}
+
 func (s *space) Commit() {
-	p, must := &s.pending, s.engine.must
+	p := s.pending
 	if len(p.bytes) == 0 {
 		return
 	}
 	p.settle()
-	batch, deletes := s.engine.db.NewBatch(), len(p.cleared) > 0
-	for _, r := range p.cleared {
-		must(batch.DeleteRange(r.lower, r.upper, nil))
+	for len(s.commits) >= maxQueuedCommits && !s.commits[0].written() {
+		s.engine.writeOldest()
 	}
+	for len(s.commits) > 0 && s.commits[0].written() {
+		s.commits = s.commits[1:]
+	}
+	if s.spare != nil && len(s.commits) == 0 {
+		s.pending = s.spare.emptied()
+	} else {
+		s.pending = &pending{bytes: make([]byte, 0, min(cap(p.bytes), maxIdleBytes))}
+	}
+	if s.spare = p; cap(p.bytes) > maxIdleBytes {
+		s.spare = nil
+	}
+	c := s.engine.enqueue(p)
+	s.commits = append(s.commits, c)
+
+	deletes := len(p.cleared) > 0
 	for _, w := range p.writes {
-		if value := p.value(w); len(value) > 0 {
-			must(batch.Set(p.key(w), value, nil))
+		if len(p.value(w)) > 0 {
+			s.holes.fill(p.key(w))
 		} else {
-			must(batch.Delete(p.key(w), nil))
 			deletes = true
+			s.probe.noteDeleted(p.key(w), c)
 		}
 	}
-	must(batch.Commit(pebble.NoSync))
-	must(batch.Close())
-	p.reset()
 	if deletes {
 		s.usage.compacted.Store(false)
 	}
+	s.probeIfDue()
 }
 
 func (s *space) Snapshot() kv.Snapshot {
+	s.engine.drain()
 	s.usage.snapshots.Add(1)
 	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}, s.usage}
 }
 
-func (s *space) Committed() kv.Reader { return &view{engine: s.engine, id: s.id, base: s.engine.db} }
+func (s *space) Committed() kv.Reader { return &s.view }
 
 type snapshot struct {
 	view

@@ -1,0 +1,150 @@
+package pebblekv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A cursor goes through the keys that Pebble has in a range, one way. It seeks past the space's holes.
+type cursor struct {
+	*view
+	it      *pebble.Iterator
+	reverse bool
+	// The iterator is bounded to `stretch`, which ends at a hole or at the range's end. `rest` is what follows that hole.
+	stretch, rest keyRange
+
+	// findsHoles is only for the space's own goroutine. It needs the commits that were queued when the cursor
+	// was made: the iterator may not see their keys, and they have already ended the holes that there were.
+	findsHoles bool
+	queued     []*pending
+	// The iterator has met no live key since `from`, but so many others, of which `cuts` are a few and `seen` is the last.
+	from, seen []byte
+	passed     int
+	cuts       [][]byte
+}
+
+// first moves to the first key of what is left of the range, and reports whether there is one.
+func (c *cursor) first() bool {
+	for !c.rest.empty() {
+		if c.nextStretch(); c.stretch.empty() {
+			continue
+		}
+		c.bound()
+		if c.reverse && c.arrive(c.it.Last()) || !c.reverse && c.arrive(c.it.First()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cursor) next() bool {
+	return c.reverse && c.arrive(c.it.Prev()) || !c.reverse && c.arrive(c.it.Next()) || c.first()
+}
+
+func (c *cursor) close() {
+	if c.it != nil {
+		c.engine.must(c.it.Close())
+	}
+}
+
+func (c *cursor) nextStretch() {
+	r := c.rest
+	c.stretch, c.rest = r, keyRange{}
+	if c.holes == nil {
+		return
+	}
+	switch skipped, ok := c.holes.first(r, c.reverse); {
+	case !ok:
+	case c.reverse:
+		c.stretch, c.rest = keyRange{skipped.upper, r.upper}, keyRange{r.lower, skipped.lower}
+	default:
+		c.stretch, c.rest = keyRange{r.lower, skipped.lower}, keyRange{skipped.upper, r.upper}
+	}
+}
+
+func (c *cursor) bound() {
+	if c.from = append(c.from[:0], c.stretch.lower...); c.reverse {
+		c.from = append(c.from[:0], c.stretch.upper...)
+	}
+	if c.it != nil {
+		c.it.SetBounds(c.stretch.lower, c.stretch.upper)
+		return
+	}
+	options := pebble.IterOptions{LowerBound: c.stretch.lower, UpperBound: c.stretch.upper}
+	if c.findsHoles {
+		options.SkipPoint = c.pass
+	}
+	var err error
+	c.it, err = c.base.NewIter(&options)
+	c.engine.must(err)
+}
+
+// pass is shown each key that the iterator comes to, deleted or not, and skips none.
+// What it notes decides only where holes are worth having, and not whether a range is empty.
+func (c *cursor) pass(key []byte) bool {
+	if !bytes.Equal(key, c.seen) {
+		c.seen = append(c.seen[:0], key...)
+		if c.passed++; c.passed%maxHoleKeys == 0 {
+			c.cuts = append(c.cuts, bytes.Clone(key))
+		}
+	}
+	return false
+}
+
+// arrive follows each move of the iterator, which has either found a key or reached the end of the stretch.
+func (c *cursor) arrive(found bool) bool {
+	if !found {
+		c.engine.must(c.it.Error()) // An iterator that fails must not look like one that has ended.
+	}
+	if !c.findsHoles {
+		return found
+	}
+	if c.passed >= minHoleKeys {
+		c.addHoles(c.crossed(found))
+	}
+	c.passed, c.cuts = 0, nil
+	if found {
+		if c.from = append(c.from[:0], c.it.Key()...); !c.reverse {
+			c.from = append(c.from, 0)
+		}
+	}
+	return found
+}
+
+// crossed returns a copy of the range in which the last move found nothing.
+func (c *cursor) crossed(found bool) keyRange {
+	from := bytes.Clone(c.from)
+	switch {
+	case found && c.reverse:
+		return keyRange{append(bytes.Clone(c.it.Key()), 0), from}
+	case found:
+		return keyRange{from, bytes.Clone(c.it.Key())}
+	case c.reverse:
+		return keyRange{bytes.Clone(c.stretch.lower), from}
+	}
+	return keyRange{from, bytes.Clone(c.stretch.upper)}
+}
+
+func (c *cursor) addHoles(r keyRange) {
+	last := c.passed % maxHoleKeys
+	for _, cut := range c.cuts {
+		if !r.contains(cut) {
+			continue
+		}
+		near, far := keyRange{r.lower, cut}, keyRange{cut, r.upper}
+		if c.reverse {
+			near, far = far, near
+		}
+		c.addHole(near, maxHoleKeys)
+		r = far
+	}
+	c.addHole(r, last)
+}
+
+func (c *cursor) addHole(r keyRange, deleted int) {
+	if !r.empty() && !slices.ContainsFunc(c.queued, func(p *pending) bool { return p.setsAny(r) }) {
+		c.holes.add(r, deleted)
+	}
+}

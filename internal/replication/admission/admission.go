@@ -133,6 +133,8 @@ type Arrival struct {
 	Write bool
 	// Backlog is the work that waits for the lane, and LogBacklog the bytes that wait for the disk.
 	Backlog, LogBacklog int
+	// EngineBehind is the share of writes, from 0 to 1, that the engine wants refused. It is 0 for a lookup.
+	EngineBehind float64
 	// Light reports whether the load is another account's doing. It is asked only before a refusal.
 	Light func() bool
 }
@@ -162,9 +164,9 @@ func (c *Controller) refusedShare(a Arrival) int {
 		kind, few = &c.writes, fewOpen
 	}
 	kind.arrived.Add(1)
-	share, queued := int(kind.refused.Load()), a.Backlog > int(kind.backlog.Load())
+	share, queued := max(int(kind.refused.Load()), int(a.EngineBehind*whole)), a.Backlog > int(kind.backlog.Load())
 	switch {
-	case a.Backlog > maxBacklog, a.Write && a.LogBacklog > maxLogBacklog:
+	case a.Backlog > maxBacklog, a.Write && a.LogBacklog > maxLogBacklog, a.EngineBehind >= 1:
 		return whole
 	case c.Open() <= few, share == 0 && !queued, a.Light():
 		return 0

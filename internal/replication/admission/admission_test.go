@@ -150,3 +150,15 @@ func TestABulkLoadMayQueueForLonger(t *testing.T) {
 		c.Tick(c.now, 2*DefaultShedAfter)
 	}
 }
+
+func TestAnEngineThatIsBehindHasItsShareOfWritesRefused(t *testing.T) {
+	c, refused := newCrowd(), 0
+	for range 1000 {
+		if admitted, _ := c.Admit(Arrival{Write: true, EngineBehind: 0.3, Light: func() bool { return false }}); !admitted {
+			refused++
+		}
+	}
+	if refused < 250 || refused > 350 {
+		t.Errorf("%d of 1000 are refused", refused)
+	}
+}

@@ -74,7 +74,9 @@ type Config struct {
 	// Disk, unless nil, returns the last measurement of free space. It must be cheap.
 	Disk func() *api.Disk
 	// Cold, unless nil, reports whether reads of the engine are apt to wait for the disk.
-	Cold    func() bool
+	Cold func() bool
+	// Behind, unless nil, returns the share of writes that the engine wants refused, from 0 to 1. It must be cheap.
+	Behind  func() float64
 	Open    shard.Opener
 	Agent   func(shard.AgentEnv) shard.Agent
 	Network Network
@@ -142,6 +144,9 @@ func New(cfg Config) *Host {
 	}
 	if cfg.Cold == nil {
 		cfg.Cold = func() bool { return false }
+	}
+	if cfg.Behind == nil {
+		cfg.Behind = func() float64 { return 0 }
 	}
 	if cfg.Marker == nil {
 		cfg.Marker = &marker.Marker{}

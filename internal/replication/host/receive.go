@@ -61,7 +61,7 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 		return req.Account != 0 && cfg.Memory.Light(quota.Account(req.Account))
 	}}
 	if arrival.Write {
-		arrival.LogBacklog = int(cfg.Logs.Backlog())
+		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()
 	}
 	admitted, chance := w.admission.Admit(arrival)
 	if admitted {

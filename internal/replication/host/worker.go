@@ -56,7 +56,7 @@ func newWorker(h *Host) *worker {
 		}
 		w.admission.Tick(w.lane.Now(), max(delay, w.replicas.DiskDelay()))
 		w.lane.CountClients(w.admission.Open())
-		w.lane.HoldBackground(w.admission.Refusing())
+		w.lane.HoldBackground(w.admission.Refusing() || h.cfg.Behind() > 0)
 		w.caller.Tick()
 		w.replicas.Tick()
 	})

@@ -5,7 +5,10 @@ package pebblekv
 import (
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -151,6 +154,17 @@ func (w *workload) page() {
 	})
 }
 
+// timeReads returns the mean time for a record, all being equally likely.
+func (w *workload) timeReads(read func(s kv.Space, key []byte)) float64 {
+	const reads = 50_000
+	start := time.Now()
+	for range reads {
+		id := 1 + w.rng.Uint64N(w.records)
+		read(w.base[id%baseSpaces], w.recordKey(id))
+	}
+	return float64(time.Since(start)) / reads
+}
+
 func compression(profile *sstable.CompressionProfile) func(*pebble.Options) {
 	return func(o *pebble.Options) {
 		o.Levels[0].Compression = func() *sstable.CompressionProfile { return profile }
@@ -178,6 +192,8 @@ var settings = []struct {
 	{"separate for good", separate(1000, 1)},
 	{"base level 8", func(o *pebble.Options) { o.LBaseMaxBytes *= 2 }},
 	{"base level 1", func(o *pebble.Options) { o.LBaseMaxBytes /= 4 }},
+	{"no read sampling", func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = -1 }},
+	{"index blocks 64 KB", func(o *pebble.Options) { o.Levels[0].IndexBlockSize = 64 << 10 }},
 	{"minlz", compression(sstable.FastestCompression)},
 }
 
@@ -219,6 +235,11 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MB")
 			b.ReportMetric(float64(stats.MemoryBytes>>20), "memory-MB")
 			b.ReportMetric(float64(stats.WriteStalls), "stalls")
+			b.ReportMetric(float64(stats.ReadAmp), "read-amp")
+			b.ReportMetric(w.timeReads(func(s kv.Space, key []byte) { s.Get(key) }), "ns/get")
+			b.ReportMetric(w.timeReads(func(s kv.Space, key []byte) {
+				s.Scan(key, append(slices.Clip(key), 0), false, func(_, _ []byte) bool { return true })
+			}), "ns/short-scan")
 			b.ReportMetric(float64(stats.CompactionDebt>>20), "debt-MB")
 			if testing.Verbose() {
 				b.Log(e.db.Metrics())
@@ -296,5 +317,54 @@ func BenchmarkPage(b *testing.B) {
 			b.ReportMetric(float64(deleting)/rows, "ns/delete")
 			must(b, e.Close())
 		})
+	}
+}
+
+// BenchmarkCache reads records from all over 2 GB, which the page cache holds, through block caches of several sizes.
+// It reports what a collection costs once the cache is full. Use -benchtime 1000000x.
+func BenchmarkCache(b *testing.B) {
+	const records = 7_000_000
+	dir, rng := b.TempDir(), rand.New(rand.NewPCG(1, 2))
+	e, err := Open(Config{Dir: dir})
+	must(b, err)
+	filler, value := e.Fill(1), make([]byte, 300)
+	for n := range records {
+		for i := 100; i < len(value); i++ {
+			value[i] = byte('a' + rng.IntN(26))
+		}
+		filler.Add(rowKey(n), value)
+	}
+	filler.Flush()
+	must(b, e.Close())
+	skewed := rand.NewZipf(rng, 1.01, 100, records-1)
+	for _, megabytes := range []int64{64, 128, 256, 512, 1024, 2048} {
+		for _, draw := range []struct {
+			name string
+			next func() int
+		}{
+			{"uniform", func() int { return rng.IntN(records) }},
+			{"skewed", func() int { return int(skewed.Uint64() * 7919 % records) }},
+		} {
+			b.Run(fmt.Sprintf("%d MB %s", megabytes, draw.name), func(b *testing.B) {
+				e, err := open(Config{Dir: dir}, func(o *pebble.Options) { o.CacheSize = megabytes << 20 })
+				must(b, err)
+				e.crew.Stop() // It would keep the cache small.
+				s := e.Space(1)
+				for range megabytes * 400 {
+					s.Get(rowKey(rng.IntN(records)))
+				}
+				b.ReportAllocs()
+				cpu := cpuTime(b)
+				for b.Loop() {
+					s.Get(rowKey(draw.next()))
+				}
+				b.ReportMetric(float64(cpuTime(b)-cpu)/float64(b.N), "cpu-ns/op")
+				runtime.GC()
+				cpu = cpuTime(b)
+				runtime.GC()
+				b.ReportMetric(float64((cpuTime(b) - cpu).Milliseconds()), "cpu-ms/collection")
+				must(b, e.Close())
+			})
+		}
 	}
 }

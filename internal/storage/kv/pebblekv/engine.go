@@ -34,8 +34,8 @@ type Config struct {
 	Dir string
 	// DamagedDir is where the files of a damaged engine are set aside. It is beside Dir, and the owner deletes it.
 	DamagedDir string
-	// MemoryBytes covers the block cache and the memtables. They fill with use.
-	// Without cgo they are on the Go heap.
+	// MemoryBytes bounds the block cache and the memtables. They fill with use, and the
+	// cache seldom takes all that it could (watch.go). Without cgo they are on the Go heap.
 	MemoryBytes int64
 	// Disk, unless nil, says how much room there is.
 	Disk Disk
@@ -49,15 +49,16 @@ type Config struct {
 
 // Engine is a kv.Engine on disk.
 type Engine struct {
-	cfg     Config
-	db      *pebble.DB
-	tables  sstable.WriterOptions // for fillers
-	crew    *stopper.Crew
-	queue   commitQueue
-	garbage garbage
+	cfg       Config
+	db        *pebble.DB
+	tables    sstable.WriterOptions // for fillers
+	crew      *stopper.Crew
+	queue     commitQueue
+	condition condition
+	garbage   garbage
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
-	// serving is false until db is set, which a compaction may precede, and while the engine closes.
+	// serving is false while the engine opens and closes.
 	serving atomic.Bool
 	stalls  atomic.Uint64
 	waited  atomic.Int64
@@ -77,6 +78,8 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
 	e.queue = commitQueue{limit: int64(options.MemTableSize / 2), begun: make(chan struct{}, 1), gathered: make(chan struct{}, 1)}
+	options.Cache = pebble.NewCache(options.CacheSize)
+	defer options.Cache.Unref() // Pebble holds it until it is closed.
 	var err error
 	e.db, err = pebble.Open(cfg.Dir, options)
 	if err != nil {
@@ -91,6 +94,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
 	e.crew.Go(e.writeCommits)
+	e.crew.Go(func() { e.watch(options.Cache) })
 	return e, nil
 }
 

@@ -93,7 +93,9 @@ func TestFullDiskIsFatal(t *testing.T) {
 func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
 	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
 	must(t, err)
+	e.crew.Stop() // The test says when to measure.
 	for sublevels, slices := range []time.Duration{3, 3, 3, 3, 3, 2, 1, 0, 0} {
+		e.measure()
 		if rest := e.restBetweenSlices(); rest != slices*timeSlice {
 			t.Errorf("with %d sublevels the rest is %v", sublevels, rest)
 		}
@@ -101,4 +103,20 @@ func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
 		e.Flush()
 	}
 	must(t, e.Close())
+}
+
+func TestEverMoreWritesAreToBeRefusedAsLevel0Deepens(t *testing.T) {
+	e := uncompacted(t)
+	e.crew.Stop()
+	s, shares := e.Space(1), map[int]float64{}
+	for sublevels := 1; sublevels <= overwhelmedSublevels; sublevels++ {
+		s.Set([]byte("key"), []byte("value"))
+		s.Commit()
+		e.Flush()
+		e.measure()
+		shares[sublevels] = e.Behind()
+	}
+	if shares[behindSublevels] != 0 || shares[(behindSublevels+overwhelmedSublevels)/2] != 0.5 || shares[overwhelmedSublevels] != 1 {
+		t.Errorf("by the number of sublevels, the shares are %v", shares)
+	}
 }

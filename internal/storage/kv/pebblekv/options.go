@@ -36,7 +36,7 @@ func (e *Engine) options() *pebble.Options {
 		CacheSize:                   memory,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
-		// A stall would stop a whole lane, reads included. Slower reads are the lesser evil.
+		// Writes are refused long before level 0 is this deep: see Behind.
 		L0CompactionThreshold:      l0CompactionThreshold,
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              4 * memtable,
@@ -54,8 +54,10 @@ func (e *Engine) options() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.must(info.Details) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.stalls.Add(1)
+				e.condition.stalled.Store(true)
 				e.cfg.Log.Warn("the disk cannot keep up with writes", "reason", info.Reason)
 			},
+			WriteStallEnd: func() { e.condition.stalled.Store(false) },
 		},
 	}
 	// Columnar blocks cost far more to write, and our values are opaque anyway.
@@ -65,7 +67,7 @@ func (e *Engine) options() *pebble.Options {
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
-		IndexBlockSize: 64 << 10,
+		IndexBlockSize: 4 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}

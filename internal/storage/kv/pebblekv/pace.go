@@ -1,6 +1,8 @@
 package pebblekv
 
 import (
+	"bufio"
+	"errors"
 	"strings"
 	"time"
 
@@ -19,18 +21,15 @@ const (
 	usualSublevels = l0CompactionThreshold / 2
 	// One memtable takes writes while another is flushed.
 	usualMemtables = 2
+	// Pebble would make a system call for each block.
+	writeBytes = 64 << 10
 )
 
-// restBetweenSlices takes Pebble's main lock.
 func (e *Engine) restBetweenSlices() time.Duration {
-	if !e.serving.Load() {
+	if !e.serving.Load() || e.condition.memtables.Load() > usualMemtables {
 		return 0
 	}
-	m := e.db.Metrics()
-	if m.MemTable.Count > usualMemtables {
-		return 0
-	}
-	behind := max(m.Levels[0].Sublevels-usualSublevels, 0)
+	behind := max(e.condition.sublevels.Load()-usualSublevels, 0)
 	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
 
@@ -42,10 +41,10 @@ type pacedFS struct {
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return file, err
 	}
-	return &pacedFile{File: file, rest: fs.engine.restBetweenSlices(), restedAt: time.Now()}, nil
+	return &pacedFile{File: file, buffer: bufio.NewWriterSize(file, writeBytes), engine: fs.engine, restedAt: time.Now()}, nil
 }
 
 // Unwrap lets Pebble see which file system it is on.
@@ -53,15 +52,27 @@ func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedFile struct {
 	vfs.File
-	rest     time.Duration
+	buffer   *bufio.Writer
+	engine   *Engine
 	restedAt time.Time
 }
 
 // Write gets a block or two at a time, and none of Pebble's locks is held.
 func (f *pacedFile) Write(p []byte) (int, error) {
-	if f.rest > 0 && time.Since(f.restedAt) >= timeSlice {
-		sleep(f.rest)
+	if rest := f.engine.restBetweenSlices(); rest > 0 && time.Since(f.restedAt) >= timeSlice {
+		sleep(rest)
 		f.restedAt = time.Now()
 	}
-	return f.File.Write(p)
+	return f.buffer.Write(p)
+}
+
+func (f *pacedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *pacedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *pacedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
 }

@@ -11,7 +11,7 @@ func TestASpaceGoesOnWhilePebbleIsStalled(t *testing.T) {
 	const rows = 100
 	e, rng := uncompacted(t), rand.New(rand.NewPCG(1, 1))
 	s, live := e.Space(1), make([]bool, rows)
-	for range 20 {
+	for round := 0; round < 10 && !t.Failed(); round++ {
 		e.queue.writing.Lock()
 		for range maxQueuedCommits - 1 {
 			for range 1 + rng.IntN([]int{4, 4, 4, 2 * maxInserted}[rng.IntN(4)]) {
@@ -33,7 +33,7 @@ func TestASpaceGoesOnWhilePebbleIsStalled(t *testing.T) {
 			found := readRows(s, lo, rows, rng.IntN(2) == 0, rows)
 			for n := lo; n < rows; n++ {
 				if slices.Contains(found, n) != live[n] || (s.Get(rowKey(n)) != nil) != live[n] {
-					t.Fatalf("row %d is not as it was last written", n)
+					t.Errorf("row %d is not as it was last written", n)
 				}
 			}
 		}

@@ -19,8 +19,12 @@ machines, and each file says how far to trust its own.
 **The store**
 - [engine](engine.md): etcd's Raft under our own host, and Pebble.
 - [raft-log](raft-log.md): one log of our own for all of a node's replicas.
+- [sync-cost](sync-cost.md): letting the runtime's monitor sleep, and why the log is not written with `O_DIRECT`.
 - [damage](damage.md): summaries in the log, entries lent between replicas, and salvaging an engine.
 - [storage-layout](storage-layout.md): a key space for each replica, and no second write-ahead log.
+- [commit-queue](commit-queue.md): the stall of 250 ms was a new memtable, so lanes no longer write to Pebble; flow control.
+- [deleted-keys](deleted-keys.md): scans seek past the runs of deleted keys that a queue leaves.
+- [large-records](large-records.md): why values are not separated, and the block cache is small.
 - [larger-than-memory](larger-than-memory.md): reads off the lane, keeping to `--memory`, and rebuilding a large replica.
 - [full-disks](full-disks.md): refuse writes while there is still room to delete, and give a drop's space back.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.

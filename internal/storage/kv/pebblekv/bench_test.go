@@ -187,21 +187,19 @@ var settings = []struct {
 	{"L0 threshold 4", func(o *pebble.Options) { o.L0CompactionThreshold = 4 }},
 	{"columnar blocks", func(o *pebble.Options) { o.Experimental.EnableColumnarBlocks = func() bool { return true } }},
 	{"no tombstone compactions", func(o *pebble.Options) { o.Experimental.TombstoneDenseCompactionThreshold = -1 }},
-	{"separate values", separate(10, 0.3)},
-	{"separate deeply", separate(40, 0.3)},
-	{"separate for good", separate(1000, 1)},
+	{"separate values", separate(10)},
+	{"separate deeply", separate(40)},
 	{"base level 8", func(o *pebble.Options) { o.LBaseMaxBytes *= 2 }},
-	{"base level 1", func(o *pebble.Options) { o.LBaseMaxBytes /= 4 }},
 	{"no read sampling", func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = -1 }},
 	{"index blocks 64 KB", func(o *pebble.Options) { o.Levels[0].IndexBlockSize = 64 << 10 }},
 	{"minlz", compression(sstable.FastestCompression)},
 }
 
-func separate(depth int, garbage float64) func(*pebble.Options) {
+func separate(depth int) func(*pebble.Options) {
 	return func(o *pebble.Options) {
 		o.Experimental.EnableColumnarBlocks = func() bool { return true } // It has no effect without.
 		o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1000, MaxBlobReferenceDepth: depth, RewriteMinimumAge: 10 * time.Second, TargetGarbageRatio: garbage}
+			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1000, MaxBlobReferenceDepth: depth, RewriteMinimumAge: 10 * time.Second, TargetGarbageRatio: 0.3}
 		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 	bytesPerSync = 256 << 10
 )
 
-// options are Pebble's settings. journal/storage-layout.md has the measurements.
+// options are Pebble's settings. journal/storage-layout.md and journal/large-records.md have the measurements.
 func (e *Engine) options() *pebble.Options {
 	memory := max(cmp.Or(e.cfg.MemoryBytes, defaultMemoryBytes), minMemoryBytes)
 	memtable := min(memory/8, maxMemtableBytes)

@@ -143,7 +143,9 @@ type Mutation struct {
 	// Set by a repair, the one change that leaves its record at an older version.
 	RecordVersion api.LSN `protobuf:"varint,9,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	// The entry's leave mark follows the commit, and the change is hidden until then.
-	Invalidates   bool `protobuf:"varint,10,opt,name=invalidates,proto3" json:"invalidates,omitempty"`
+	Invalidates bool `protobuf:"varint,10,opt,name=invalidates,proto3" json:"invalidates,omitempty"`
+	// In a base shard's logs: `fields` is left out, and is the record as this change left it.
+	Carries       bool `protobuf:"varint,11,opt,name=carries,proto3" json:"carries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Mutation) GetRecordVersion() api.LSN {
 func (x *Mutation) GetInvalidates() bool {
 	if x != nil {
 		return x.Invalidates
+	}
+	return false
+}
+
+func (x *Mutation) GetCarries() bool {
+	if x != nil {
+		return x.Carries
 	}
 	return false
 }
@@ -1314,7 +1323,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\"C\n" +
 	"\aAttempt\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8c\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa6\x03\n" +
 	"\bMutation\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12,\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Mutation.OpR\x02op\x12\x10\n" +
@@ -1326,7 +1335,8 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\aattempt\x18\b \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12.\n" +
 	"\x0erecord_version\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\rrecordVersion\x12 \n" +
 	"\vinvalidates\x18\n" +
-	" \x01(\bR\vinvalidates\"&\n" +
+	" \x01(\bR\vinvalidates\x12\x18\n" +
+	"\acarries\x18\v \x01(\bR\acarries\"&\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +

@@ -52,6 +52,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Attempt = m.Attempt.CloneVT()
 	r.RecordVersion = m.RecordVersion
 	r.Invalidates = m.Invalidates
+	r.Carries = m.Carries
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -539,6 +540,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Invalidates != that.Invalidates {
+		return false
+	}
+	if this.Carries != that.Carries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1172,6 +1176,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Carries {
+		i--
+		if m.Carries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Invalidates {
 		i--
@@ -2329,6 +2343,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Invalidates {
 		n += 2
 	}
+	if m.Carries {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3087,6 +3104,26 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Invalidates = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Carries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -63,6 +65,18 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 	}
 }
 
+// checkCarried finds a change that carries a later one's record. That shows only if a feed is cut short between the two, which is too rare to find.
+func (w *watched) checkCarried(feed *wire.Feed) {
+	for i, e := range feed.GetMutations() {
+		outdates := func(later *wire.Mutation) bool {
+			return later.Op != wire.Mutation_RELEASE && later.RecordVersion == 0 && bytes.Equal(later.Key, e.Key)
+		}
+		if len(e.Fields) > 0 && e.RecordVersion == 0 && w.process.definitionOf(w.id).GetUnique() && slices.ContainsFunc(feed.Mutations[i+1:], outdates) {
+			w.process.fail("shard %d was sent a record that its source no longer has, as of LSN %d", w.id, e.Version)
+		}
+	}
+}
+
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
 	c = c.CloneVT()
@@ -82,7 +96,7 @@ func (w *watched) noteCommit(c *wire.Commit) {
 				remove()
 			}
 		}
-		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && len(e.Fields) > 0 && w.process.definitionOf(e.Shard).GetUnique()
+		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && (e.Carries || len(e.Fields) > 0) && w.process.definitionOf(e.Shard).GetUnique()
 	}
 }
 

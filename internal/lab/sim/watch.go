@@ -230,6 +230,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
 		w.process.noteShown(to, reply)
+		w.checkCarried(reply.GetFeed())
 		w.noteGrant(to, req.GetFetch(), reply.GetFeed(), sent)
 		if all := req.GetAggregate(); all != nil {
 			for i, encoded := range reply.GetRefreshes().GetFeeds() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -74,6 +75,9 @@ func (m *machine) feed(b *build, to api.ShardID, after api.LSN, limit int) *wire
 		for _, e := range batch.Mutations {
 			if e.Shard == to && e.Version > from {
 				feed.Mutations = append(feed.Mutations, e.CloneVT())
+				if e.Carries {
+					read += schema.MaxCarriedBytes / 2 // A guess, which also stands for the cost of reading it.
+				}
 			}
 		}
 		read += len(stored)
@@ -89,6 +93,9 @@ func (m *machine) feed(b *build, to api.ShardID, after api.LSN, limit int) *wire
 	})
 	if !feed.More && len(m.batch) > 0 {
 		collect(m.batch)
+	}
+	for _, e := range feed.Mutations {
+		carry(e, m.readUncached)
 	}
 	return feed
 }

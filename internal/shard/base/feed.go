@@ -162,6 +162,9 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}
 		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn, "a change is pushed as it is applied, and follows on from the last")
+		for _, e := range feed.Mutations {
+			carry(e, l.read)
+		}
 		l.nameTimeline(feed)
 		f.sent = l.state.Lsn
 		f.pushed += feed.SizeVT()

@@ -77,6 +77,9 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		return nil
 	}
 	put := b.mutation(wire.Mutation_PUT, after, width)
+	if b.Definition.Unique && len(put.Fields) > 0 {
+		put.Fields, put.Carries = nil, true
+	}
 	c.Mutations = append(c.Mutations, put)
 	if stays && carried {
 		mark(put)
@@ -84,6 +87,18 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		w.claims = append(w.claims, put)
 	}
 	return nil
+}
+
+// carry gives a mutation its record, as it is about to be sent. The logs leave that out, which would double what they hold.
+// If the record has been written again, the entry goes without it. It is then only slower to read, until the later change arrives.
+func carry(e *wire.Mutation, read func(key []byte) *wire.Stored) {
+	if !e.Carries {
+		return
+	}
+	e.Carries = false
+	if stored := read(e.Key[e.RecordAt:]); stored.Version == e.Version {
+		e.Fields = stored.Record
+	}
 }
 
 func (b *build) entry(doc, key []byte) (schema.Entry, bool, error) {

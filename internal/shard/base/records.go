@@ -39,6 +39,16 @@ func (l *leader) readInto(stored *wire.Stored, key []byte) (unpatched []byte) {
 	return applyPatch(stored, l.load(l.rowKey(patchPrefix, key)))
 }
 
+// readUncached is read for any replica.
+func (m *machine) readUncached(key []byte) *wire.Stored {
+	stored := &wire.Stored{}
+	wire.MustReread(stored, m.space.Get(m.rowKey(recordPrefix, key)))
+	if m.mayHavePatch(stored) {
+		applyPatch(stored, m.space.Get(m.rowKey(patchPrefix, key)))
+	}
+	return stored
+}
+
 func (m *machine) mayHavePatch(stored *wire.Stored) bool {
 	return stored.Patchable && m.state.Patches > 0
 }

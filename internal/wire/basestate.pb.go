@@ -851,9 +851,7 @@ type Epoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Number  uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Minutes uint32                 `protobuf:"varint,2,opt,name=minutes,proto3" json:"minutes,omitempty"`
-	// The greatest request that it holds.
-	LastRequest []byte `protobuf:"bytes,3,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
-	Records     uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	Records uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The times in its request ids.
 	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -902,13 +900,6 @@ func (x *Epoch) GetMinutes() uint32 {
 		return x.Minutes
 	}
 	return 0
-}
-
-func (x *Epoch) GetLastRequest() []byte {
-	if x != nil {
-		return x.LastRequest
-	}
-	return nil
 }
 
 func (x *Epoch) GetRecords() uint64 {
@@ -1191,11 +1182,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\breceipts\x18\a \x03(\x04R\breceipts\">\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
-	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\xa7\x01\n" +
+	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\x84\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
-	"\aminutes\x18\x02 \x01(\rR\aminutes\x12!\n" +
-	"\flast_request\x18\x03 \x01(\fR\vlastRequest\x12\x18\n" +
+	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
 	"\bTimeSpan\x12\x14\n" +

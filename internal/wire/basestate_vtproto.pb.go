@@ -320,11 +320,6 @@ func (m *Epoch) CloneVT() *Epoch {
 	r.Number = m.Number
 	r.Minutes = m.Minutes
 	r.Records = m.Records
-	if rhs := m.LastRequest; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.LastRequest = tmpBytes
-	}
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*TimeSpan, len(rhs))
 		for k, v := range rhs {
@@ -822,9 +817,6 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 		return false
 	}
 	if this.Minutes != that.Minutes {
-		return false
-	}
-	if string(this.LastRequest) != string(that.LastRequest) {
 		return false
 	}
 	if this.Records != that.Records {
@@ -1790,13 +1782,6 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.LastRequest) > 0 {
-		i -= len(m.LastRequest)
-		copy(dAtA[i:], m.LastRequest)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastRequest)))
-		i--
-		dAtA[i] = 0x1a
-	}
 	if m.Minutes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Minutes))
 		i--
@@ -2292,10 +2277,6 @@ func (m *Epoch) SizeVT() (n int) {
 	}
 	if m.Minutes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Minutes))
-	}
-	l = len(m.LastRequest)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Records != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Records))
@@ -4327,37 +4308,6 @@ func (m *Epoch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastRequest", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastRequest = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)

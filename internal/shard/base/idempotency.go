@@ -1,7 +1,6 @@
 package base
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -108,38 +107,29 @@ func (m *machine) newestEpoch() *wire.Epoch {
 func (m *machine) keepIdempotencyRecord(c *wire.Commit) {
 	request, result := c.Request, m.resultOf(c)
 	epoch := m.newestEpoch()
-	if bytes.Compare(request, epoch.LastRequest) > 0 {
-		epoch.LastRequest = append(epoch.LastRequest[:0:0], request...)
-	}
 	epoch.Records++
 	m.key = idempotencyKey(m.key[:0], epoch.Number, request)
 	m.set(m.key, result)
 	epoch.Spans = addSpan(epoch.Spans, millisOf(request), millisOf(request))
 }
 
-// idempotencyRecord returns what an earlier try came to, or nil. Ids rise
-// with time, so a new one is usually known to be new without a read.
-func (m *machine) idempotencyRecord(request []byte) *wire.IdempotencyRecord {
-	for _, epoch := range m.state.Epochs {
-		if len(request) == 0 || bytes.Compare(request, epoch.LastRequest) > 0 {
+// idempotencyRecord returns what an earlier try came to, or nil.
+func (l *leader) idempotencyRecord(request []byte) *wire.IdempotencyRecord {
+	if len(request) == 0 || !l.recent.mayHold(request) {
+		return nil
+	}
+	for _, epoch := range l.state.Epochs {
+		if !spansHold(epoch.Spans, millisOf(request)) {
 			continue
 		}
-		m.key = idempotencyKey(m.key[:0], epoch.Number, request)
-		if result := m.readIdempotencyRecord(m.key); result != nil {
+		l.key = idempotencyKey(l.key[:0], epoch.Number, request)
+		if stored := l.space.Get(l.key); stored != nil {
+			result := &wire.IdempotencyRecord{}
+			wire.MustReread(result, stored)
 			return result
 		}
 	}
 	return nil
-}
-
-func (m *machine) readIdempotencyRecord(key []byte) *wire.IdempotencyRecord {
-	stored := m.space.Get(key)
-	if stored == nil {
-		return nil
-	}
-	result := &wire.IdempotencyRecord{}
-	wire.MustReread(result, bytes.Clone(stored))
-	return result
 }
 
 func (m *machine) idempotencyRecords() (kept uint64) {

@@ -23,6 +23,7 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
+	recent       recent
 	// The committed changes that nobody may see yet, in order. Each holds its key's latch.
 	hidden []*hidden
 
@@ -51,6 +52,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
 	l.hideInherited()
+	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
 	l.followCatalog()
 	return l

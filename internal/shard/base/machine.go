@@ -15,6 +15,7 @@
 // only after all earlier terms: so nothing can come between the read and the apply.
 //
 //	machine.go, changelog.go, idempotency.go   the replicated state
+//	recent.go    telling that a request is new, without a read
 //	timelines.go  telling this shard's changes from any that it has lost
 //	checksum.go  the form in which replicas compare it
 //	spans.go     the times of the request ids that it has forgotten

@@ -206,8 +206,11 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	}
 }
 
-// remember keeps what a commit that was just applied has made of its record.
+// remember keeps what a commit that was just applied has made of its record, and notes its request.
 func (l *leader) remember(c *wire.Commit) {
 	l.oversize.forget(c.GetKey())
+	if len(c.GetRequest()) > 0 {
+		l.recent.add(c.Request)
+	}
 	l.storeRows(c, l.records.Set, l.records.Forget)
 }

@@ -1,0 +1,54 @@
+package base
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+)
+
+// maxRecent is a few seconds of a busy shard's writes, in 64 KB.
+const maxRecent = 1 << 13
+
+// recent lets a leader tell that a request is new without a read, which costs as much whether or not it finds anything.
+// Ids arrive in nearly the order of their times, so it need know only the latest of those that have results.
+type recent struct {
+	// It has a mark for every request whose result is kept, and whose id has a later time than this.
+	after int64
+	marks []uint64 // in order
+}
+
+// markOf is the time in a request's id, followed by a short hash.
+func markOf(request []byte) uint64 {
+	return uint64(millisOf(request))<<16 | schema.Hash(request)&0xFFFF
+}
+
+func (r *recent) add(request []byte) {
+	if len(r.marks) == maxRecent {
+		r.after = max(r.after, int64(r.marks[maxRecent/4]>>16))
+		r.marks = slices.Delete(r.marks, 0, maxRecent/4)
+	}
+	if millisOf(request) > r.after {
+		mark := markOf(request)
+		at, _ := r.find(mark)
+		r.marks = slices.Insert(r.marks, at, mark)
+	}
+}
+
+// mayHold is false only for a request that has no result.
+func (r *recent) mayHold(request []byte) bool {
+	if millisOf(request) <= r.after {
+		return true
+	}
+	_, found := r.find(markOf(request))
+	return found
+}
+
+// find looks among the last few first, which are in the processor's cache.
+func (r *recent) find(mark uint64) (at int, found bool) {
+	from := max(0, len(r.marks)-32)
+	if from > 0 && mark <= r.marks[from] {
+		from = 0
+	}
+	at, found = slices.BinarySearch(r.marks[from:], mark)
+	return from + at, found
+}

@@ -225,7 +225,9 @@ type Error struct {
 	// With NOT_CURRENT.
 	LagMs *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// With NOT_LEADER: this node is sick or cut off, so it is unlikely to lead any other shard either.
-	Avoid         bool `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	Avoid bool `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// If a write is refused for the time in its request id: the cluster's, in milliseconds since 1970.
+	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Error) GetAvoid() bool {
 		return x.Avoid
 	}
 	return false
+}
+
+func (x *Error) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
 }
 
 type WriteRequest struct {
@@ -1332,7 +1341,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xea\x03\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x92\x04\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -1341,7 +1350,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x16\n" +
 	"\x06logged\x18\x05 \x01(\bR\x06logged\x12\x1a\n" +
 	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x14\n" +
-	"\x05avoid\x18\a \x01(\bR\x05avoid\"\xf8\x01\n" +
+	"\x05avoid\x18\a \x01(\bR\x05avoid\x12&\n" +
+	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\"\xf8\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x13\n" +

@@ -32,6 +32,7 @@ func (m *Error) CloneVT() *Error {
 	r.Leader = m.Leader
 	r.Logged = m.Logged
 	r.Avoid = m.Avoid
+	r.ClusterTimeMs = m.ClusterTimeMs
 	if rhs := m.LagMs; rhs != nil {
 		tmpVal := *rhs
 		r.LagMs = &tmpVal
@@ -433,6 +434,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Avoid != that.Avoid {
+		return false
+	}
+	if this.ClusterTimeMs != that.ClusterTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -927,6 +931,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Avoid {
 		i--
@@ -1951,6 +1960,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.Avoid {
 		n += 2
 	}
+	if m.ClusterTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2517,6 +2529,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Avoid = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
+			}
+			m.ClusterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -418,4 +418,5 @@ components:
                 not_current, index_not_ready, unavailable, outcome_unknown]
             message: {type: string, minLength: 1}
             retry_after_ms: *integer
+            cluster_time_ms: *integer
             lag_ms: *integer

@@ -3,12 +3,14 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
@@ -27,6 +29,26 @@ func TestRemembersTheLeader(t *testing.T) {
 	}
 	if first := f.requests()[0]; first.node != 1 || first.Write.Retry {
 		t.Errorf("the first try was %v", first)
+	}
+}
+
+func TestAClientWhoseClockIsWrongDrawsIDsByTheClusters(t *testing.T) {
+	f, told := newFake(t), time.Now().Add(-time.Hour)
+	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		if schema.RequestID(req.Write.RequestId).Millis() > told.Add(time.Hour/2).UnixMilli() {
+			return &api.NativeReply{Error: &api.Error{Code: api.Error_INVALID, ClusterTimeMs: told.UnixMilli()}}
+		}
+		return ledBy(1)(node, req)
+	}
+	c, own := f.dial(patient), put()
+	for range 2 {
+		if _, err := c.Write(t.Context(), put()); err != nil {
+			t.Error(err)
+		}
+	}
+	own.RequestId = NewRequestID()
+	if _, err := c.Write(t.Context(), own); !errors.Is(err, ErrInvalid) || len(f.requests()) != 4 {
+		t.Errorf("under the caller's own id: %v, after %d tries in all", err, len(f.requests()))
 	}
 }
 

@@ -7,11 +7,13 @@ import os
 import re
 import signal
 import threading
+import time
 import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
 import ledgerline
 
@@ -131,6 +133,13 @@ class ClientTest(unittest.TestCase):
             self.connect(proxy, timeout=1).table(self.name).put({"id": 1}, if_absent=True)
         written = self.table.put({"id": 1}, if_absent=True, request_id=raised.exception.request_id, retry=True)
         self.assertEqual(self.table.get({"id": 1}).version, written.version)
+
+    def test_a_clock_that_is_ahead_fails_only_the_callers_own_ids(self) -> None:
+        with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
+            self.table.put({"id": 1}, if_absent=True)
+            with self.assertRaisesRegex(ledgerline.Invalid, "set the clock"):
+                self.table.put({"id": 2}, request_id=ledgerline.new_request_id())
+        self.assertRaisesRegex(ledgerline.Invalid, "version 7", self.table.put, {"id": 2}, request_id="order-2")
 
     def test_a_write_that_was_never_sent_is_not_in_doubt(self) -> None:
         with losing_replies(0) as closed:

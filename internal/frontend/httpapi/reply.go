@@ -33,14 +33,15 @@ type errorReply struct {
 }
 
 type errorDetail struct {
-	Code         string  `json:"code"`
-	Message      string  `json:"message"`
-	RetryAfterMS uint32  `json:"retry_after_ms,omitzero"`
-	LagMS        *uint32 `json:"lag_ms,omitzero"`
+	Code          string  `json:"code"`
+	Message       string  `json:"message"`
+	RetryAfterMS  uint32  `json:"retry_after_ms,omitzero"`
+	LagMS         *uint32 `json:"lag_ms,omitzero"`
+	ClusterTimeMS int64   `json:"cluster_time_ms,omitzero"`
 }
 
 func describeError(e *api.Error) errorReply {
-	return errorReply{errorDetail{e.Code.Name(), e.Message, e.RetryAfterMs, e.LagMs}}
+	return errorReply{errorDetail{e.Code.Name(), e.Message, e.RetryAfterMs, e.LagMs, e.ClusterTimeMs}}
 }
 
 // Refuse answers with an error in the API's form.

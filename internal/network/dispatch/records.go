@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -12,14 +13,25 @@ import (
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
 func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	if len(req.RequestId) > 0 {
+		return d.write(ctx, req, req.RequestId)
+	}
+	reply, err := d.write(ctx, req, d.newRequestID())
+	// INVALID means that no try has taken effect, or can. So the write may have another id.
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.Error_INVALID && refusal.ClusterTimeMs != 0 {
+		told := time.UnixMilli(refusal.ClusterTimeMs)
+		d.clockError.Store(int64(time.Since(told)))
+		return d.write(ctx, req, schema.NewRequestID(told, rand.Uint64()).Bytes())
+	}
+	return reply, err
+}
+
+func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
 	// The call sets Retry, so it needs a request of its own.
 	own := &api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove,
-		RequestId: req.RequestId, Retry: req.Retry,
+		RequestId: id, Retry: req.Retry,
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, ReturnRecord: req.ReturnRecord,
-	}
-	if len(own.RequestId) == 0 {
-		own.RequestId = d.newRequestID()
 	}
 	k := d.newCall()
 	k.request.Write = own
@@ -88,9 +100,8 @@ func recordShard(table *api.Table, key []byte) target {
 }
 
 func (d *Dispatcher) newRequestID() []byte {
-	now := time.Now
 	if d.config.Local != nil {
-		now = d.config.Local.ClusterTime
+		return schema.NewRequestID(d.config.Local.ClusterTime(), rand.Uint64()).Bytes()
 	}
-	return schema.NewRequestID(now(), rand.Uint64()).Bytes()
+	return schema.NewRequestID(time.Now().Add(-time.Duration(d.clockError.Load())), rand.Uint64()).Bytes()
 }

@@ -46,11 +46,14 @@ func (l *leader) untimely(request []byte) *api.Error {
 	if len(request) == 0 {
 		return nil
 	}
+	millis, now := millisOf(request), l.term.ClusterTime()
 	refuse := func(problem string, args ...any) *api.Error {
-		drawn := time.UnixMilli(millisOf(request)).UTC().Format(time.RFC3339Nano)
-		return api.Errorf(api.Error_INVALID, "the time in the request id, %s, %s. If the id is new, set the clock of the machine that drew it", drawn, fmt.Sprintf(problem, args...))
+		drawn := time.UnixMilli(millis).UTC().Format(time.RFC3339Nano)
+		err := api.Errorf(api.Error_INVALID, "the time in the request id, %s, %s. If the id is new, set the clock of the machine that drew it", drawn, fmt.Sprintf(problem, args...))
+		err.ClusterTimeMs = now.UnixMilli()
+		return err
 	}
-	switch millis, now := millisOf(request), l.term.ClusterTime(); {
+	switch {
 	case spansHold(l.state.Expired, millis):
 		return refuse("is too old to tell whether another try has taken effect: read the record to find out")
 	case millis <= l.table.RequestsAfterMs:

@@ -41,7 +41,11 @@ type leader struct {
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
-	command        []byte // scratch
+
+	// Scratch, so that a write allocates little.
+	command  []byte
+	proposal wire.BaseCommand
+	old      wire.Stored
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {

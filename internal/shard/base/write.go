@@ -154,7 +154,8 @@ func (w *write) mustLog() bool { return w.Retry && len(w.RequestId) > 0 }
 
 // evaluate fills in the commit, or says why there will be none.
 func (l *leader) evaluate(w *write) *api.Error {
-	old, c := &wire.Stored{}, w.commit
+	l.old = wire.Stored{}
+	old, c := &l.old, w.commit
 	unpatched := l.readInto(old, w.key)
 	switch exists := old.Version != 0; {
 	case w.misfit != nil:
@@ -291,7 +292,8 @@ func (l *leader) decide(w *write) {
 		c.Resolved = l.undecided[0].commit.Attempt.Sequence
 	}
 	w.req.Proposed = w.req.Proposed || c.Op != wire.Commit_ABORT
-	l.propose(&wire.BaseCommand{Commit: c}, func(result any) { l.decided(w, result) })
+	l.proposal = wire.BaseCommand{Commit: c}
+	l.propose(&l.proposal, func(result any) { l.decided(w, result) })
 	if len(w.intended) > 0 {
 		failpoint.Hit("commit-proposed")
 	}

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, Literal
 from urllib.parse import quote
 
-from ._errors import IndexNotReady
+from ._errors import IndexNotReady, Invalid
 from ._process import PerProcess
 from ._tokens import Positions
 from ._transport import Transport
@@ -62,6 +62,7 @@ class Client:
         if api_key and not tls:
             raise ValueError("an API key is sent only over TLS: pass tls=ssl.create_default_context(cafile=...)")
         self.timeout = timeout
+        self._clock_error_ns = 0
         self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls, api_key, cluster)
 
     @property
@@ -180,9 +181,19 @@ class Table:
     def _write(self, op: str, request_id: str | None, retry: bool, **body: object) -> Written:
         if retry and not request_id:
             raise ValueError("retry needs the request_id of the earlier try")
-        reply = self._client._call(
-            "POST", f"{self._path}/{op}", writes=True, request_id=request_id or new_request_id(), retry=retry, **body
-        )
+        client = self._client
+
+        def send() -> dict[str, Any]:
+            drawn = request_id or _request_id_at(time.time_ns() - client._clock_error_ns)
+            return client._call("POST", f"{self._path}/{op}", writes=True, request_id=drawn, retry=retry, **body)
+
+        try:
+            reply = send()
+        except Invalid as error:  # No try has taken effect, or can. So the write may have another id.
+            if request_id or error.cluster_time_ms is None:
+                raise
+            client._clock_error_ns = time.time_ns() - error.cluster_time_ms * 1_000_000
+            reply = send()
         if self._session:
             self._session.add(reply["token"])
         return Written(reply["version"], reply["token"], reply.get("record"))
@@ -277,7 +288,11 @@ class Index:
 
 def new_request_id() -> str:
     """Returns a UUID of version 7. Its randomness is the system's, which no fork or seed repeats."""
-    millis, nanos = divmod(time.time_ns(), 1_000_000)
+    return _request_id_at(time.time_ns())
+
+
+def _request_id_at(time_ns: int) -> str:
+    millis, nanos = divmod(time_ns, 1_000_000)
     random = int.from_bytes(os.urandom(8), "big") >> 2
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | (nanos << 12) // 1_000_000 << 64 | 2 << 62 | random))
 

@@ -10,6 +10,8 @@ class Error(Exception):
     code: ClassVar[str] = ""
     retry_after: float = 0.0
     """Seconds to wait before trying again."""
+    cluster_time_ms: int | None = None
+    """The cluster's time, if a write was refused for the time in its request id."""
 
 
 class Invalid(Error):
@@ -90,4 +92,5 @@ def from_reply(detail: dict[str, Any]) -> Error:
     """Raises KeyError for an unknown code, which says nothing about a write."""
     error = _BY_CODE[detail["code"]](detail["message"])
     error.retry_after = detail.get("retry_after_ms", 0) / 1000
+    error.cluster_time_ms = detail.get("cluster_time_ms")
     return error

@@ -40,7 +40,7 @@ With that queue counted as delay, 36,600 were answered, and none did.
 
 Every follower also read the engine to judge a claim for an email, on its lane. The leader now tells them when it knows that the value has no entry.
 
-**Still on the lane:** a backfill's slices, a scan of a table, a follower's answer to a login, the look for a retried request id, and catching a follower up from the Raft log.
+**Still on the lane:** the patches of a table's scan, a follower's answer to a login, the look for a retried request id, and catching a follower up from the Raft log.
 
 ## A node did not keep to its memory
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -115,6 +116,17 @@ func (l *leader) readKeys(read *wire.Read) *wire.ReadReply {
 		}
 	}
 	return reply
+}
+
+// prefetchPage returns the engine's reads for a page of the table, but for those of patches.
+func prefetchPage(scan *api.ScanRequest) func(kv.Reader) {
+	from, rows, size := append([]byte{recordPrefix}, scan.Cursor...), schema.PageLimit(scan.Limit), 0
+	return func(r kv.Reader) {
+		r.Scan(from, []byte{recordPrefix + 1}, false, func(_, row []byte) bool {
+			rows, size = rows-1, size+len(row)
+			return rows >= 0 && size <= maxReplyBytes
+		})
+	}
 }
 
 func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {

@@ -187,6 +187,8 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	}
 	switch {
 	case l.table == nil, l.oversize.overflows(req.GetRead()):
+	case req.GetScan() != nil:
+		return prefetchPage(req.GetScan())
 	case req.GetWrite() != nil:
 		want(schema.WriteKey(l.table, req.GetWrite()))
 	case req.GetGet() != nil:

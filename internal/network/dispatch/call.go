@@ -49,26 +49,11 @@ type event struct {
 
 // inbox is where a call hears of its tries. Nobody waits at one: it has room for the
 // end of every try that is out, for as many that were withdrawn too late, and for a nudge.
-type inbox struct {
-	events chan event
-	// reading, unless nil, is the connection at which the call sleeps instead.
-	reading atomic.Pointer[connection]
-}
+type inbox chan event
 
-func (in *inbox) post(e event) {
-	in.events <- e
-	in.interrupt()
-}
-
-func (in *inbox) interrupt() {
-	if c := in.reading.Load(); c != nil {
-		c.interrupt()
-	}
-}
-
-func (in *inbox) nudge() {
-	if len(in.events) == 0 {
-		in.post(event{})
+func (in inbox) nudge() {
+	if len(in) == 0 {
+		in <- event{}
 	}
 }
 
@@ -76,7 +61,7 @@ func (in *inbox) nudge() {
 // what comes there to the router. It sets no timer: whatever else moves the call is the router's doing.
 type call struct {
 	// events outlives the call, in the pool.
-	events *inbox
+	events inbox
 
 	owner *Dispatcher
 	// These are for the caller's goroutine alone.
@@ -85,8 +70,6 @@ type call struct {
 	lastSend, deadline time.Time
 	// stripe is nil until the call has first been given to a router.
 	stripe *stripe
-	// turn, unless nil, is a connection that the call must read.
-	turn *connection
 
 	// While a router has the call, these are under its stripe's lock.
 	routed     router.Call
@@ -103,7 +86,7 @@ type call struct {
 	awaited [router.MaxTries]atomic.Uint64
 }
 
-var idleCalls = sync.Pool{New: func() any { return &call{events: &inbox{events: make(chan event, 2*router.MaxTries+1)}} }}
+var idleCalls = sync.Pool{New: func() any { return &call{events: make(inbox, 2*router.MaxTries+1)} }}
 
 // newCall returns a call whose request the caller fills in before it calls do.
 func (d *Dispatcher) newCall() *call {
@@ -137,7 +120,7 @@ func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error)
 }
 
 func (k *call) release() {
-	if !k.abandoned && len(k.events.events) == 0 {
+	if !k.abandoned && len(k.events) == 0 {
 		*k = call{events: k.events}
 		idleCalls.Put(k)
 	}
@@ -162,23 +145,16 @@ func (k *call) locate(ctx context.Context, locate locator) (found target, _ *api
 // run returns once the call has ended.
 func (k *call) run(ctx context.Context, locate locator, first target) *api.Error {
 	for done := k.start(ctx, first, k.request.Write.GetRetry()); !done; {
-		if k.turn != nil {
-			k.turn.readFor(ctx, k.events)
-			k.turn = nil
-		}
 		if k.view != k.owner.View() {
 			done = k.relocate(ctx, locate)
 			continue
 		}
 		select {
-		case e := <-k.events.events:
+		case e := <-k.events:
 			done = k.take(e)
 		case <-ctx.Done():
 			done = k.giveUp(ctx)
 		}
-	}
-	if k.turn != nil {
-		k.turn.leave()
 	}
 	return k.err
 }
@@ -275,12 +251,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 		local.Missed(t.Hop())
 	}
 	k.stripe.flushLater(link)
-	willing := k.stripe.active == k && len(k.routed.Tries()) == 0 && k.turn == nil && callersRead
-	id, turn, err := link.send(&k.request, k.events, willing)
-	if turn != nil {
-		k.turn = turn
-	}
-	return id, err
+	return link.send(&k.request, k.events)
 }
 
 func (k *call) Withdraw(t router.Try) {

@@ -47,7 +47,7 @@ type link struct {
 	redialAt time.Time
 	// failure is what a try is told that cannot be sent.
 	failure *api.Error
-	waiting map[uint64]*inbox
+	waiting map[uint64]inbox
 	queue   *outbox.Queue
 	lastID  uint64
 
@@ -62,47 +62,31 @@ type link struct {
 type connection struct {
 	conn  *framed.Conn
 	queue *outbox.Queue
-
-	link   *link
-	hangUp context.CancelCauseFunc
-	// taken says that somebody reads it, and is under the link's lock. summons has the link's goroutine do so.
-	taken   bool
-	summons chan struct{}
-	// interrupted says that a deadline may be set.
-	interrupted atomic.Bool
-	avoidedAt   time.Duration
 }
 
 func (d *Dispatcher) link(node api.NodeID) *link {
 	return d.links.get(node, func() *link {
-		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*inbox{}}
+		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
 		l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
 		return l
 	})
 }
 
 // send queues a try for the next flush, and returns its id.
-func (l *link) send(req *api.NativeRequest, events *inbox, willing bool) (_ uint64, turn *connection, _ *api.Error) {
+func (l *link) send(req *api.NativeRequest, events inbox) (uint64, *api.Error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	full := l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered
 	switch {
 	case l.hangUp == nil && !l.dial(), full && l.suspect.Load():
-		return 0, nil, l.failure
+		return 0, l.failure
 	case full:
-		return 0, nil, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
+		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	}
 	l.expect()
 	l.enqueue(req)
 	l.waiting[l.lastID] = events
-	if c := l.open.Load(); c != nil && !c.taken {
-		c.taken = true
-		if willing {
-			return l.lastID, c, nil
-		}
-		c.summons <- struct{}{}
-	}
-	return l.lastID, nil, nil
+	return l.lastID, nil
 }
 
 // expect precedes whatever the node will owe an answer to.
@@ -208,10 +192,9 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	conn, err := l.owner.openFramed(ctx, address, cluster)
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
-		c := &connection{conn: conn, queue: l.queue, link: l, hangUp: hangUp, taken: true, summons: make(chan struct{}, 1), avoidedAt: -avoidGap}
-		l.open.Store(c)
+		l.open.Store(&connection{conn, l.queue})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
-		err = c.serve(ctx)
+		err = l.receive(conn)
 	}
 	hangUp(err)
 	return context.Cause(ctx)
@@ -235,6 +218,38 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uin
 		return nil, welcome.Error
 	}
 	return conn, nil
+}
+
+func (l *link) receive(conn *framed.Conn) error {
+	avoidedAt := -avoidGap
+	for {
+		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
+		message, err := conn.Receive(MaxReplyBytes)
+		if err != nil {
+			return err
+		}
+		reply := &api.NativeReply{}
+		if err := reply.UnmarshalVTUnsafe(message); err != nil {
+			return err
+		}
+		clipRecords(reply)
+		now := l.owner.timer.now()
+		l.mu.Lock()
+		l.quietSince, l.pinged = now, false
+		if l.suspect.Load() {
+			l.suspect.Store(false)
+		}
+		events := l.waiting[reply.Id]
+		delete(l.waiting, reply.Id)
+		l.mu.Unlock()
+		if reply.Error.GetAvoid() && now-avoidedAt >= avoidGap {
+			avoidedAt = now
+			l.owner.avoid(l.node)
+		}
+		if events != nil {
+			events <- event{node: l.node, id: reply.Id, reply: reply}
+		}
+	}
 }
 
 // clipRecords keeps an append to one record from running into what follows it.
@@ -263,7 +278,7 @@ func (l *link) fail(node *api.Node, cause error) {
 	l.suspect.Store(true)
 	established := l.open.Swap(nil) != nil // Until then, no request is sent.
 	for id, events := range l.waiting {
-		events.post(event{node: l.node, id: id, lost: err, received: established})
+		events <- event{node: l.node, id: id, lost: err, received: established}
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)

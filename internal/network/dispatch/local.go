@@ -33,7 +33,7 @@ func (k *call) submit(node api.NodeID) (id uint64) {
 	slot.Store(id)
 	k.owner.config.Local.Submit(k.request.CloneVT(), k.cancelled.Load, func(reply *api.NativeReply) {
 		if slot.CompareAndSwap(id, 0) {
-			events.post(event{node: node, id: id, reply: reply})
+			events <- event{node: node, id: id, reply: reply}
 		}
 	})
 	return id

@@ -58,7 +58,7 @@ func TestAnswersToWithdrawnTriesDoNotBlockTheNode(t *testing.T) {
 		ctx, hangUp := context.WithCancel(t.Context())
 		time.AfterFunc(30*time.Second, hangUp)
 		k := d.newCall()
-		room := cap(k.events.events)
+		room := cap(k.events)
 		k.request.Get = &api.GetRequest{}
 		_, err := k.do(ctx, func(*topology.View) (target, error) { return target{shard: 7}, nil })
 		if err == nil || len(node.held) <= room {

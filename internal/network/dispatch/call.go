@@ -235,7 +235,21 @@ func (k *call) relocate(ctx context.Context, locate locator) (done bool) {
 	return done
 }
 
+// errBehind keeps a call waiting for the tries that it has.
+var errBehind = &api.Error{Code: api.Error_UNAVAILABLE}
+
+// behind reports whether the call's answer may have come, and this process has yet to get round to it.
+// To probe for such calls triples the work of a client that is short of CPU, and it may never catch up.
+func (k *call) behind() bool {
+	return slices.ContainsFunc(k.routed.Tries(), func(t router.Try) bool {
+		return len(k.events) > 0 || !k.owner.isLocal(t.Hop()) && k.owner.link(t.Hop()).behind.Load()
+	})
+}
+
 func (k *call) Send(t router.Try) (uint64, *api.Error) {
+	if k.stripe.ticking && k.behind() {
+		return 0, errBehind
+	}
 	k.request.TimeoutMs, k.request.NextHop = uint32(t.Timeout.Milliseconds())+1, 0
 	if t.Via != 0 {
 		k.request.NextHop = t.Node

@@ -34,12 +34,15 @@ var errSilent = errors.New("it does not answer")
 // Liveness is judged here, for all requests at once. A node that owes answers is
 // pinged after half of Config.Silence, and is suspect from the end of the other
 // half until it says anything. A node that is merely slow with some requests
-// answers the ping, and is left in peace.
+// answers the ping, and is left in peace. So is one whose answers this process
+// has been too busy to read: asking other replicas too would make it busier yet.
 type link struct {
 	owner   *Dispatcher
 	node    api.NodeID
 	suspect atomic.Bool
-	open    atomic.Pointer[connection] // nil until the handshake is over
+	// behind says that at the last check the node had seemed silent, but its answers lay unread.
+	behind atomic.Bool
+	open   atomic.Pointer[connection] // nil until the handshake is over
 
 	mu sync.Mutex
 	// hangUp ends the connection, and is nil while there is none.
@@ -144,16 +147,16 @@ func (l *link) watch() {
 func (l *link) check() (suspected bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	now, half := l.owner.timer.now(), l.owner.config.Silence/2
+	quiet, next := now-l.quietSince, now+half
 	l.watching = l.hangUp != nil && l.owes()
-	if !l.watching {
+	l.behind.Store(l.watching && quiet >= half && l.hasUnread())
+	switch {
+	case !l.watching:
 		return false
-	}
-	half := l.owner.config.Silence / 2
-	now := l.owner.timer.now()
-	next := now + half
-	switch quiet := now - l.quietSince; {
 	case quiet < half:
 		next = l.quietSince + half
+	case l.behind.Load():
 	case !l.pinged:
 		// The ping gets its half even if it was this process that stood still.
 		l.pinged, l.quietSince = true, now-half
@@ -167,6 +170,11 @@ func (l *link) check() (suspected bool) {
 	}
 	l.owner.timer.watch(l, next)
 	return suspected
+}
+
+func (l *link) hasUnread() bool {
+	s := l.open.Load()
+	return s != nil && s.conn.Socket().HasUnread()
 }
 
 // dial starts a connection, unless the last one has only just failed.

@@ -32,6 +32,8 @@ type stripe struct {
 	unflushed []*link
 	// active is the call whose own goroutine holds the lock, and so need not be woken.
 	active *call
+	// ticking says that it is the timer that holds the lock.
+	ticking bool
 
 	_ [64]byte // keeps neighbouring locks out of one cache line
 }
@@ -76,7 +78,9 @@ func (s *stripe) flushLater(l *link) {
 func (s *stripe) tick() {
 	now := s.lock(nil)
 	defer s.unlock()
+	s.ticking = true
 	s.router.Tick(now)
+	s.ticking = false
 }
 
 func (s *stripe) close() {

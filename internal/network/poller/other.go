@@ -89,6 +89,9 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 	})
 }
 
+// HasUnread knows nothing here.
+func (*Conn) HasUnread() bool { return false }
+
 // AwaitRoom returns when TryWrite is worth another try.
 func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 

@@ -63,3 +63,12 @@ func (q *quiet) tryWrite(data []byte) (int, error) {
 	}
 	return q.out.n, nil
 }
+
+// HasUnread reports whether the kernel has bytes for Read. It knows that only of a bare socket that is not served.
+func (c *Conn) HasUnread() bool {
+	var bytes int
+	if c.quiet != nil {
+		_ = c.quiet.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	}
+	return bytes > 0
+}

@@ -94,12 +94,13 @@ func (l *link) send(req *api.NativeRequest, events inbox) (uint64, *api.Error) {
 
 // expect precedes whatever the node will owe an answer to.
 func (l *link) expect() {
+	now := l.owner.timer.now()
 	if !l.owes() {
-		l.quietSince = l.owner.timer.now()
+		l.quietSince = now
 	}
 	if !l.watching {
 		l.watching = true
-		l.owner.timer.watch(l, l.quietSince+l.owner.config.Silence/2)
+		l.owner.timer.watch(l, now, l.quietSince+l.owner.config.Silence/2)
 	}
 }
 
@@ -168,7 +169,7 @@ func (l *link) check() (suspected bool) {
 	default:
 		suspected = !l.suspect.Swap(true)
 	}
-	l.owner.timer.watch(l, next)
+	l.owner.timer.watch(l, now, next)
 	return suspected
 }
 

@@ -12,7 +12,7 @@ import (
 // which the node would be silent, and hardly any call lasts until then. A timer for each would wake a thread for
 // nothing, about as often as calls are made. This one is set for the earliest of them all, and then finds out what is left.
 type timer struct {
-	// epoch is where the dispatcher's times count from.
+	// epoch is where the dispatcher's times count from. It is a whole second, so that all of a process's have the same beat.
 	epoch time.Time
 	// at is when it fires, or router.Never. It is changed under the lock.
 	at atomic.Int64
@@ -24,7 +24,8 @@ type timer struct {
 }
 
 func (t *timer) init(tick func()) {
-	t.epoch = time.Now()
+	now := time.Now()
+	t.epoch = now.Add(-time.Duration(now.Nanosecond()))
 	t.at.Store(int64(router.Never))
 	t.timer = time.AfterFunc(router.Never, tick)
 }
@@ -44,8 +45,11 @@ func (t *timer) fireBy(at time.Duration) {
 	}
 }
 
-// watch has a link checked once, by some time at the latest.
-func (t *timer) watch(l *link, at time.Duration) {
+// watch has a link checked once, by some time at the latest. If it can, that is on a beat, so that checks share their wake-ups.
+func (t *timer) watch(l *link, now, at time.Duration) {
+	if onBeat := at.Truncate(l.owner.config.Silence / 4); onBeat > now {
+		at = onBeat
+	}
 	t.mu.Lock()
 	t.watched = append(t.watched, l)
 	t.mu.Unlock()

@@ -95,6 +95,19 @@ func TestTheEndsOfAChainReachEachOther(t *testing.T) {
 	}
 }
 
+func TestLongPathsGrowOutOfShorterOnes(t *testing.T) {
+	const size = 15
+	w := newNetwork(size, func(from, to api.NodeID) bool { return from == to+1 || to == from+1 })
+	for _, n := range w.nodes {
+		for id := range api.NodeID(size) {
+			n.Missed(id + 1)
+		}
+	}
+	if w.run(2 * time.Second); !w.reaches(1, size) || !w.reaches(size, 1) {
+		t.Error("the ends of the chain do not reach each other")
+	}
+}
+
 func TestADetourFollowsTheFaultsAndEndsWithThem(t *testing.T) {
 	w := newNetwork(4, allBut([2]api.NodeID{2, 1}, [2]api.NodeID{2, 3}))
 	w.nodes[0].Missed(2)

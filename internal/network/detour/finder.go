@@ -163,16 +163,23 @@ func (f *Finder) answered(node api.NodeID, by *route, now time.Duration) {
 	}
 }
 
-// spread shares out the budget of a search that has got as far as this node.
+// spread shares out the budget of a search that has got as far as this node. If this node has a detour to the
+// same place, the search follows that instead, at no cost. So long paths grow out of shorter ones.
 func (f *Finder) spread(d *wire.Detour) {
 	budget := min(int(d.Budget), searchBudget)
+	if r := f.links.route(d.Path[len(d.Path)-1]); r != nil && !slices.Contains(d.Path, r.path[1]) {
+		f.passSearch(d, r.path[1], 0)
+		return
+	}
 	next := f.choose(min(budget, fanOut), d.Path)
 	for _, node := range next {
-		f.links.pass(node, &wire.Detour{
-			Kind: d.Kind, FromStore: d.FromStore, Eras: d.Eras,
-			Path: slices.Insert(slices.Clone(d.Path), len(d.Path)-1, node), Budget: uint32(budget/len(next) - 1),
-		})
+		f.passSearch(d, node, budget/len(next)-1)
 	}
+}
+
+func (f *Finder) passSearch(d *wire.Detour, to api.NodeID, budget int) {
+	path := slices.Insert(slices.Clone(d.Path), len(d.Path)-1, to)
+	f.links.pass(to, &wire.Detour{Kind: d.Kind, FromStore: d.FromStore, Eras: d.Eras, Path: path, Budget: uint32(budget)})
 }
 
 // choose returns at most n nodes that are not on a path, and that this one may well reach.

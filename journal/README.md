@@ -53,6 +53,7 @@ machines, and each file says how far to trust its own.
 - [cpu-per-operation](cpu-per-operation.md): small caches and fewer allocations.
 - [failover](failover.md): a busy node beats briskly, and one that returns is caught up gently.
 - [client-failover](client-failover.md): the client judges nodes, not requests.
+- [broken-links](broken-links.md): nodes send frames round any set of broken links.
 - [detours](detours.md): a caller that cannot reach a leader goes round, and the leader stays.
 - [routing](routing.md): one router without I/O, which the simulation drives too, and a gateway in the process.
 - [unfinished-indexes](unfinished-indexes.md): an index's own shard says that it is not ready, and the catalog is left alone.

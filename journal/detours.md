@@ -29,3 +29,4 @@ but the tests of cut links in `test/` fail on it. [scale](scale.md) has the run 
 out of a new leader that worked. An existing test caught it.
 
 The client's and the shards' detours have since become one mechanism, called forwarding: see [routing](routing.md).
+Shards have since given theirs up, since their nodes [go round any broken links](broken-links.md).

@@ -25,3 +25,18 @@ Thawed after 10 s, at 48,000 a second, it stalled the whole cluster for 3 s, wit
 
 Afterwards the worst second of a thaw had a login p99 of 11 ms, and that of a restart 10 ms, with no errors (one run each, 260,000 records).
 The smaller window bounds one shard's writes to 512 KB for each round trip, which would matter between regions.
+
+## A node that is stopped hangs up before it closes its engine
+
+A SIGTERM under load held some request for 150 to 360 ms, though the hand-over itself was quick. We suspected the hand-over's election and the followers' promises, and it was neither.
+A trace of the slow calls showed marks and row checks that were sent to the stopped node, by callers that had not yet learned of the new leader. The node had stopped answering, but its links stayed open for the
+100 to 310 ms in which it closed its engine. So to its peers it was frozen, not dead. It now hangs up first.
+
+`bench failover --faults stop`, five times, at 3,000 a second, with 64 clients and 100,000 orders, on five cores of a machine whose load average was about 40. Each figure is one stop's slowest call, in ms.
+
+| | Lookups before | After | Writes before | After |
+|---|---|---|---|---|
+| 3 nodes | 62, 40, 64, 94, 48 | 67, 31, 62, 47, 113 | 232, 75, 85, failed, 165 | 80, 38, 88, 68, 207 |
+| 6 nodes | 258, 32, 43, 307, 188 | 12, 53, 52, 15, 35 | failed, 70, 49, 287, 223 | 37, 57, 48, 40, 31 |
+
+The 207 ms was not traced. With three nodes, a third of all shards are handed over in one tick.

@@ -24,7 +24,11 @@ It stays sick for 3 s after that, twice as long with each relapse, and its shard
 - *Clocks that drift.* A round trip is timed across two heartbeats, less the time between them at the peer. Where one clock gains a quarter, that is 20 ms of nothing. It took three tries to get right:
   such a link is now timed from neither end, and a node that can time none says so instead of repeating an old figure.
 - *Handing back to a node that had been cut off.* Each leader saw only that its own link had healed, and for a second the lookups' p99 was 150 ms. The node now wants no leadership until
-  it reaches all its peers, or for 10 s. We inferred that cause and did not trace it, but three cuts since have had no such second.
+  it reaches all its peers, or for 10 s. We inferred that cause and did not trace it, but three cuts since have had no such second. That wait is now for as long as it [needs a detour](broken-links.md).
+- *Resting while another is slow.* A node held back for a peer that was slow, but not for one that was resting. After four spells each, two nodes of three rested for long, and the third led everything. When it turned slow it had
+  nobody to hand over to, and the median login took 241 ms. A rest now ends when a peer turns slow, and the same test gives 1 ms. Holding back for a resting peer instead would keep a slow leader while a quick node stood by.
+  Ranking resting nodes between the well and the slow would still leave one node leading everything. Neither was built. The price is that two nodes which are each slow whenever they lead can take turns.
+- *Slow spells in the mean.* The test of that rule failed at first, since two peers' past spells had raised what was usual, and hid the third node's. A spell is now left out of the mean.
 
 **False alarms.** On 27 machines the first rule called nodes that we had done nothing to sick three times in about three minutes, and the present one twice in as long. Each lasted 3 to 7 s. We do not know whether
 those virtual machines really were slow.

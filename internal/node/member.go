@@ -163,6 +163,8 @@ func (n *node) serve(ctx context.Context, view *topology.View, logs *raftlog.Sto
 		n.Log.Info("handed over, and stopping", "took", time.Since(began).Round(time.Millisecond))
 	}
 	within(stopTimeout, n.server.Stop)
+	// Closing the engine may take long. With the links still open, peers would go on calling a node that no longer answers.
+	n.transport.HangUp()
 	stopHost()
 	if err := g.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		return err

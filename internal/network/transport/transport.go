@@ -85,9 +85,12 @@ func (t *Transport) Attach(h Host) {
 	close(t.ready)
 }
 
-// Close hangs up on every peer.
+// HangUp ends every connection, and makes no more. The host may still be running.
+func (t *Transport) HangUp() { t.crew.Stop() }
+
+// Close hangs up, and must follow the host's last Poll.
 func (t *Transport) Close() {
-	t.crew.Stop()
+	t.HangUp()
 	t.poller.Close()
 }
 

@@ -7,6 +7,7 @@
 //	grpcapi  plain gRPC
 //	httpapi  JSON over HTTP
 //	gateway  routes and retries the reads and writes of those two
+//	httpconn keeps the HTTP connections that carry one short call after another
 //	limits   what any caller may take of the node
 //
 // A call by gRPC or HTTP is authenticated in entry.go, and then goes to records.go or admin.go.
@@ -35,6 +36,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/audit"
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/grpcapi"
+	"github.com/ledgerline/ledgerline/internal/frontend/httpconn"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -115,7 +117,7 @@ type Server struct {
 	end  context.CancelFunc
 
 	grpc   *grpc.Server
-	http   *http.Server
+	http   *httpconn.Server
 	health *health.Server
 }
 
@@ -146,7 +148,7 @@ func New(cfg Config) *Server {
 	} else {
 		reflection.Register(s.behind(s.interceptClients)) // Its replies are too large to give to strangers.
 	}
-	s.http = s.newHTTPServer()
+	s.http = httpconn.New(s.newHTTPServer(), isTableCall)
 	return s
 }
 

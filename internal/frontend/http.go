@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ func (s *Server) newHTTPServer() *http.Server {
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 }
+
+func isTableCall(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/v1/tables/") }
 
 type connKey struct{}
 

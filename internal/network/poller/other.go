@@ -97,3 +97,17 @@ func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 
 // Segments knows nothing here.
 func (c *Conn) Segments() Segments { return Segments{} }
+
+// HangUps cannot be had here.
+type HangUps struct{}
+
+// NewHangUps always fails here.
+func NewHangUps() (*HangUps, error) { return nil, errors.ErrUnsupported }
+
+// Close does nothing.
+func (*HangUps) Close() {}
+
+// Watch always fails here.
+func (*HangUps) Watch(syscall.Conn, func()) (stop func(), err error) {
+	return nil, errors.ErrUnsupported
+}

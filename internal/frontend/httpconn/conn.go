@@ -1,0 +1,214 @@
+package httpconn
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/ledgerline/ledgerline/internal/network/ingress"
+)
+
+const (
+	// A usual request fits in maxBytes, with its headers.
+	maxBytes, maxBodyBytes = 8 << 10, 6 << 10
+	// It may come in pieces, but all within this time.
+	patience = 100 * time.Millisecond
+	// The deadlines of a connection in use are moved only this often.
+	deadlineGap = time.Second
+)
+
+var endOfHeaders = []byte("\r\n\r\n")
+
+// conn is a connection that has been taken over, now or earlier. When net/http has it back, that first reads what is unread here.
+type conn struct {
+	net.Conn
+	server  *Server
+	ingress *ingress.Conn
+	// hungUp ends when the caller hangs up or the connection is closed, or if that cannot be watched. What is left is then for net/http.
+	hungUp    context.Context
+	stopWatch func()
+	closing   sync.Once
+
+	// unread is a part of buffer, and begins with a request.
+	buffer, unread []byte
+	// The parser reads a request from source, and never from the connection.
+	source   bytes.Reader
+	parser   *bufio.Reader
+	response response
+	// movedAt is when the deadlines were last moved.
+	movedAt time.Time
+}
+
+// adopt takes a connection from net/http, with the reader that holds what has been read ahead.
+func (s *Server) adopt(hijacked net.Conn, ahead *bufio.Reader) (c *conn) {
+	switch known := hijacked.(type) {
+	case *conn:
+		c = known
+	case secured:
+		c = known.conn
+	default:
+		c = &conn{Conn: hijacked, server: s, ingress: ingress.Of(hijacked.RemoteAddr()), buffer: make([]byte, maxBytes)}
+		var hangUp context.CancelFunc
+		c.hungUp, hangUp = context.WithCancel(c.ingress.Life)
+		var err error
+		if c.stopWatch, err = s.hangUps.Load().Watch(c.ingress.Socket().(syscall.Conn), hangUp); err != nil {
+			c.stopWatch = func() {}
+			hangUp()
+		}
+	}
+	read, _ := ahead.Peek(ahead.Buffered())
+	c.unread = slices.Concat(read, c.unread)
+	c.parser, c.movedAt = ahead, time.Time{}
+	return c
+}
+
+// secured is how net/http learns that a connection has TLS.
+type secured struct{ *conn }
+
+func (s secured) ConnectionState() tls.ConnectionState { return s.Conn.(*tls.Conn).ConnectionState() }
+
+func (c *conn) forHTTP() net.Conn {
+	c.parser = nil
+	if _, ok := c.Conn.(*tls.Conn); ok {
+		return secured{c}
+	}
+	return c
+}
+
+func (c *conn) Read(into []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(into)
+	}
+	n := copy(into, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *conn) Close() error {
+	err := c.Conn.Close()
+	c.closing.Do(func() {
+		c.stopWatch()
+		if tell := c.server.ConnState; tell != nil {
+			tell(c.Conn, http.StateClosed)
+		}
+	})
+	return err
+}
+
+// serve answers the usual requests after the first. It returns true at an unusual one, and false if the connection is to be closed.
+func (c *conn) serve(first *http.Request) bool {
+	// The first request's context has the connection's values. It lasts, since its handler has not returned.
+	ctx, cancel := context.WithCancel(first.Context())
+	defer cancel()
+	defer context.AfterFunc(c.hungUp, cancel)()
+	for {
+		if !c.awaitBytes() {
+			return false
+		}
+		// Old clients end a body with a blank line.
+		c.unread = bytes.TrimPrefix(c.unread, []byte("\r\n"))
+		if !c.awaitBytes() {
+			return false
+		}
+		r, size := c.awaitRequest()
+		if r == nil || c.hungUp.Err() != nil {
+			return true
+		}
+		r.RemoteAddr, r.TLS = first.RemoteAddr, first.TLS
+		c.response.begin(c)
+		c.server.handler.ServeHTTP(&c.response, r.WithContext(ctx))
+		c.unread = c.unread[size:]
+		if !c.response.end() {
+			return false
+		}
+	}
+}
+
+// awaitBytes reports false if none will come, or the server is stopping. It moves the deadlines first, or it might undo Shutdown's.
+func (c *conn) awaitBytes() bool {
+	c.moveDeadlines()
+	return !c.server.stopping.Load() && (len(c.unread) > 0 || c.fill() == nil)
+}
+
+// moveDeadlines keeps both at least their timeouts away.
+func (c *conn) moveDeadlines() {
+	if now := time.Now(); now.Sub(c.movedAt) >= deadlineGap {
+		c.movedAt = now
+		_ = c.SetReadDeadline(now.Add(c.server.IdleTimeout + deadlineGap)) // An error shows in the next read.
+		_ = c.SetWriteDeadline(now.Add(c.server.WriteTimeout + deadlineGap))
+	}
+}
+
+// fill reads once. The buffer must have room.
+func (c *conn) fill() error {
+	kept := copy(c.buffer, c.unread)
+	n, err := c.Conn.Read(c.buffer[kept:])
+	c.unread = c.buffer[:kept+n]
+	if n > 0 {
+		return nil // The next read meets the error again.
+	}
+	return err
+}
+
+// awaitRequest returns the request that has begun, and how many of the unread bytes it is. It returns none if that is unusual.
+func (c *conn) awaitRequest() (_ *http.Request, size int) {
+	for waited := false; ; waited = true {
+		r, size := c.parse()
+		if r != nil || size == 0 || size > maxBytes {
+			return r, size
+		}
+		if !waited {
+			c.movedAt = time.Time{}
+			_ = c.SetReadDeadline(time.Now().Add(patience))
+		}
+		for len(c.unread) < size {
+			if c.fill() != nil {
+				return nil, 0 // If the caller has hung up, net/http may still have something to tell it.
+			}
+		}
+	}
+}
+
+// parse returns the first unread request if that is usual and whole. If it may yet become so, it returns only the least size that it can have.
+func (c *conn) parse() (_ *http.Request, size int) {
+	headers := bytes.Index(c.unread, endOfHeaders) + len(endOfHeaders)
+	if headers < len(endOfHeaders) {
+		return nil, len(c.unread) + 1
+	}
+	c.source.Reset(c.unread)
+	c.parser.Reset(&c.source)
+	r, err := http.ReadRequest(c.parser)
+	if err != nil || len(c.unread)-c.source.Len()-c.parser.Buffered() != headers || !c.server.usual(r) || !wellFormed(r) {
+		return nil, 0
+	}
+	if size = headers + int(r.ContentLength); size > len(c.unread) {
+		return nil, size
+	}
+	return r, size
+}
+
+// usual reports whether a request is a short call, after which the connection stays open.
+func (s *Server) usual(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.ProtoMajor == 1 && r.ProtoMinor == 1 && !r.Close &&
+		r.ContentLength >= 0 && r.ContentLength <= maxBodyBytes && len(r.Header["Expect"]) == 0 &&
+		r.URL.Host == "" && s.isCall(r)
+}
+
+// wellFormed makes the checks that net/http's server adds to its parser's.
+func wellFormed(r *http.Request) bool {
+	for name, values := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, func(v string) bool { return !httpguts.ValidHeaderFieldValue(v) }) {
+			return false
+		}
+	}
+	return r.Host != "" && httpguts.ValidHostHeader(r.Host)
+}

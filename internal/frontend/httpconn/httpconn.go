@@ -1,0 +1,177 @@
+// Package httpconn serves the HTTP connections that carry one short call after another, for much less than net/http takes.
+//
+// For each request, net/http starts a goroutine that watches for a hang-up, stops it again, and sets four deadlines. Each
+// of those may wake a thread, which costs more than the call's JSON does (journal/http-cost.md). So once net/http has
+// answered a short call, this package takes the connection over. It has the kernel watch for a hang-up, once.
+//
+// It promises that a caller can tell no difference. Requests are parsed by net/http, and go to the same handler. One
+// that is unusual in any way, being long, slow, chunked, malformed or no short call, is left unread, and the
+// connection goes back to net/http. A stranger's is never taken, since its reply closes it, and off Linux none is.
+//
+//	conn.go      one connection, and which of its requests are usual
+//	response.go  a reply, in one write
+package httpconn
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/network/poller"
+)
+
+// Server is an http.Server whose connections come from package ingress, with or without TLS over them.
+type Server struct {
+	*http.Server
+	handler http.Handler
+	isCall  func(*http.Request) bool
+	// hangUps is set by Serve, and stays nil if there is no such watch.
+	hangUps  atomic.Pointer[poller.HangUps]
+	returned returns
+
+	// stopping is set under the lock.
+	stopping atomic.Bool
+	mu       sync.Mutex
+	taken    map[*conn]struct{}
+	serving  sync.WaitGroup
+}
+
+// New takes charge of a server, which must have an IdleTimeout and a WriteTimeout. Its ConnState is told of a hijack
+// when a connection is taken over, and later that it has closed. The function says which POST requests are calls:
+// those to which the handler replies at once or not at all, with a Content-Length.
+func New(server *http.Server, isCall func(*http.Request) bool) *Server {
+	s := &Server{Server: server, handler: server.Handler, isCall: isCall, taken: map[*conn]struct{}{}}
+	s.returned = returns{conns: make(chan net.Conn), closed: make(chan struct{})}
+	server.Handler = http.HandlerFunc(s.serveHTTP)
+	return s
+}
+
+// Serve is as http.Server's.
+func (s *Server) Serve(listener net.Listener) error {
+	if hangUps, err := poller.NewHangUps(); err == nil {
+		defer hangUps.Close()
+		s.hangUps.Store(hangUps)
+	}
+	s.returned.addr = listener.Addr()
+	var second sync.WaitGroup
+	defer second.Wait()
+	defer s.returned.Close()
+	second.Go(func() { _ = s.Server.Serve(&s.returned) }) // It fails only by being closed.
+	return s.Server.Serve(listener)
+}
+
+// Shutdown is as http.Server's.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop(func(c *conn) { _ = c.SetReadDeadline(time.Now()) })
+	err := s.Server.Shutdown(ctx)
+	done := make(chan struct{})
+	go func() { // It ends with the calls, at Close at the latest.
+		s.serving.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close is as http.Server's.
+func (s *Server) Close() error {
+	s.stop(func(c *conn) { _ = c.ingress.Close() })
+	return s.Server.Close()
+}
+
+func (s *Server) stop(end func(*conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stopping.Store(true)
+	for c := range s.taken {
+		end(c)
+	}
+}
+
+// serveHTTP answers a request that net/http has read, and then takes the connection over if it may.
+func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	s.handler.ServeHTTP(w, r)
+	if s.hangUps.Load() == nil || !s.usual(r) || w.Header().Get("Connection") != "" || w.Header().Get("Content-Length") == "" {
+		return
+	}
+	control := http.NewResponseController(w)
+	if control.Flush() != nil {
+		return
+	}
+	// By now net/http has closed the body if it could read that to its end.
+	if _, err := r.Body.Read(make([]byte, 1)); r.Body != http.NoBody && !errors.Is(err, http.ErrBodyReadAfterClose) {
+		return
+	}
+	hijacked, buffers, err := control.Hijack()
+	if err != nil {
+		return
+	}
+	c := s.adopt(hijacked, buffers.Reader)
+	keep := false
+	defer func() { // The handler may panic.
+		if !keep {
+			_ = c.Close()
+		}
+	}()
+	keep = s.keep(c, r) && s.returned.give(c.forHTTP())
+}
+
+// keep serves a connection, and reports whether it has a request for net/http.
+func (s *Server) keep(c *conn, first *http.Request) bool {
+	s.mu.Lock()
+	if s.stopping.Load() {
+		s.mu.Unlock()
+		return false
+	}
+	s.taken[c] = struct{}{}
+	s.serving.Add(1)
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.taken, c)
+		s.serving.Done()
+	}()
+	return c.serve(first)
+}
+
+// returns is the listener by which net/http gets connections back.
+type returns struct {
+	addr    net.Addr
+	conns   chan net.Conn
+	closed  chan struct{}
+	closing sync.Once
+}
+
+func (r *returns) give(c net.Conn) bool {
+	select {
+	case r.conns <- c:
+		return true
+	case <-r.closed:
+		return false
+	}
+}
+
+func (r *returns) Accept() (net.Conn, error) {
+	select {
+	case c := <-r.conns:
+		return c, nil
+	case <-r.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (r *returns) Close() error {
+	r.closing.Do(func() { close(r.closed) })
+	return nil
+}
+
+func (r *returns) Addr() net.Addr { return r.addr }

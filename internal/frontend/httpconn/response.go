@@ -1,0 +1,87 @@
+package httpconn
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+)
+
+const (
+	usualHeaderBytes = 512
+	// A longer body is not copied to join its headers.
+	maxJoinedBytes = 64 << 10
+)
+
+// response is an http.ResponseWriter that keeps nothing back: a reply counts against its caller's memory only while the handler runs.
+type response struct {
+	conn   *conn
+	header http.Header
+	status int
+	// Once the headers are sent, left is how much of the body is not.
+	sent bool
+	left int
+	// last says that the connection ends with this reply.
+	last bool
+}
+
+func (r *response) begin(c *conn) {
+	if r.header == nil {
+		r.header = http.Header{}
+	}
+	clear(r.header)
+	*r = response{conn: c, header: r.header}
+}
+
+func (r *response) Header() http.Header { return r.header }
+
+func (r *response) WriteHeader(status int) {
+	if r.status == 0 {
+		r.status = status
+	}
+}
+
+func (r *response) Write(body []byte) (n int, err error) {
+	if !r.sent {
+		if len(body) <= maxJoinedBytes {
+			n = len(body)
+		}
+		err = r.sendHeaders(body[:n])
+	}
+	if err == nil && n < len(body) {
+		n, err = r.conn.Write(body)
+	}
+	r.left -= n
+	r.last = r.last || err != nil
+	return n, err
+}
+
+func (r *response) sendHeaders(body []byte) error {
+	r.WriteHeader(http.StatusOK)
+	var err error
+	r.left, err = strconv.Atoi(r.header.Get("Content-Length"))
+	r.sent, r.last = true, err != nil || r.header.Get("Connection") == "close" || r.conn.server.stopping.Load()
+	if r.last {
+		r.header.Set("Connection", "close")
+	}
+	pooled := bufpool.Pool.Get(usualHeaderBytes + len(body))
+	defer bufpool.Pool.Put(pooled)
+	text := strconv.AppendInt(append((*pooled)[:0], "HTTP/1.1 "...), int64(r.status), 10)
+	text = append(append(text, ' '), http.StatusText(r.status)...)
+	text = time.Now().UTC().AppendFormat(append(text, "\r\nDate: "...), http.TimeFormat)
+	out := bytes.NewBuffer(append(text, "\r\n"...))
+	_ = r.header.Write(out) // A buffer takes everything.
+	_, err = r.conn.Write(append(append(out.Bytes(), "\r\n"...), body...))
+	return err
+}
+
+// end reports whether the connection can carry another request.
+func (r *response) end() bool {
+	if !r.sent {
+		r.header.Set("Content-Length", "0")
+		_, _ = r.Write(nil)
+	}
+	return !r.last && r.left == 0
+}

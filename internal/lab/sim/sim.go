@@ -191,6 +191,8 @@ type settings struct {
 	checks consistency.Options
 	// With a short retention, results expire while tries are held up.
 	retention time.Duration
+	// twinBuilds follows a build with another of the same table, which may join its scan.
+	twinBuilds bool
 }
 
 // Run plays the schedule of a seed.
@@ -221,6 +223,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		drifting:           s.chance(40),
 		deposing:           s.chance(5),
 		dropping:           seed%25 == 9,
+		twinBuilds:         seed%5 == 2,
 		aim:                aimOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,

@@ -72,6 +72,12 @@ func newWorkload(w *world) *workload {
 	return l
 }
 
+func (x *shopIndex) twin() *shopIndex {
+	twin := *x
+	twin.Name += "_too"
+	return &twin
+}
+
 // value returns the nth value of the index's partition field.
 func (x *shopIndex) value(n int) fields {
 	return fields{x.Partition[0]: fmt.Sprint(x.Partition[0][:1], n)}
@@ -133,7 +139,11 @@ func (l *workload) start(within time.Duration) {
 			})
 		}
 	}
-	maybe(70, func() { l.createIndex(l.byCustomer) })
+	maybe(70, func() {
+		if l.createIndex(l.byCustomer); l.twinBuilds {
+			l.after(l.upTo(4*(l.networkDelay+l.diskDelay)), func() { l.createIndex(l.byCustomer.twin()) })
+		}
+	})
 	maybe(50, func() { l.createIndex(l.byHandle) })
 	maybe(30, l.jostle)
 	maybe(50, func() { l.spread(l.open) })

@@ -46,7 +46,7 @@ type transfer struct {
 
 	heldThrough []byte
 	next        []byte      // the first key not yet read
-	ahead       *outgoing   // read, and not yet sent
+	ahead       []*outgoing // read, and not yet sent
 	sent        []*outgoing // from the first that is not yet acknowledged
 	sequence    uint64      // of the next chunk to be sent
 	// window is how many may be on their way, and quickest the shortest time that one took to be acknowledged.
@@ -56,6 +56,7 @@ type transfer struct {
 	sentAt   time.Duration
 	ackedAt  time.Duration
 	reading  bool
+	readAll  bool
 	waking   bool // a timer is set for dueAt
 	ended    bool
 }
@@ -64,9 +65,12 @@ type outgoing struct {
 	*wire.SnapshotChunk
 	// withheld are the blocks of which the chunk has only digests.
 	withheld []*wire.SnapshotBlock
+	size     int // of the pairs
 	sentAt   time.Duration
 	ack      *wire.SnapshotAck
 }
+
+func (o *outgoing) digests() bool { return o.withheld != nil }
 
 // NewSender makes a sender that has nothing to send yet.
 func NewSender(site *Site, leader Leader) *Sender { return &Sender{site: site, leader: leader} }
@@ -128,7 +132,6 @@ func (tr *transfer) adjustWindow(took time.Duration) {
 func (s *Sender) followUp(tr *transfer, o *outgoing) {
 	if o.Sequence == 0 {
 		tr.heldThrough = o.ack.HeldThrough
-		s.readChunk(tr)
 	}
 	var differing []*wire.SnapshotBlock
 	for i, b := range o.withheld {
@@ -171,51 +174,66 @@ func (s *Sender) Close() {
 	}
 }
 
-func (s *Sender) readChunk(tr *transfer) {
-	tr.reading = true
-	o, size := &outgoing{SnapshotChunk: &wire.SnapshotChunk{}}, 0
-	compared, count := bytes.Compare(tr.next, tr.heldThrough) < 0, 1
-	if compared {
-		count = blocksPerChunk
+// readAhead keeps up to a window of chunks ready. It reads half of that at a time, since each return to a busy lane costs about as much as a chunk.
+func (s *Sender) readAhead(tr *transfer) {
+	if tr.reading || tr.readAll || len(tr.ahead) > window/2 {
+		return
 	}
+	tr.reading = true
+	var chunks []*outgoing
 	s.site.offload(&s.site.reads, func() {
-		o.Blocks, size = s.site.readBlocks(tr.state, tr.next, count)
-		tr.next = o.Blocks[len(o.Blocks)-1].End
-		if o.Last = tr.next == nil; compared && !o.Last {
-			o.withheld, o.Blocks = o.Blocks, digestsOf(o.Blocks)
+		for last := false; !last && len(chunks) < window/2; last = tr.next == nil {
+			chunks = append(chunks, s.read(tr))
 		}
 	}, func() {
-		tr.reading = false
+		tr.reading, tr.readAll = false, tr.next == nil
 		if tr.ended {
 			tr.state.Close()
 			return
 		}
-		tr.ahead = o
-		tr.log.room += roomPerByteSent * uint64(size)
+		for _, o := range chunks {
+			tr.log.room += roomPerByteSent * uint64(o.size)
+		}
+		tr.ahead = append(tr.ahead, chunks...)
 		s.sendNext(tr)
 	})
 }
 
-// sendNext sends the chunk that was read ahead, once the window has room for it.
-func (s *Sender) sendNext(tr *transfer) {
-	o, now := tr.ahead, s.site.Lane.Now()
-	switch {
-	case tr.ended || tr.waking || o == nil || len(tr.sent) >= max(tr.window/s.site.transfers, 1):
-	case o.withheld == nil && slices.ContainsFunc(tr.sent, func(o *outgoing) bool { return o.withheld != nil }):
-		// Lower keys may have to be sent first.
-	case now < tr.dueAt:
-		tr.waking = true
-		s.site.Lane.After(tr.dueAt-now, func() {
-			tr.waking = false
-			s.sendNext(tr)
-		})
-	default:
-		tr.ahead, tr.dueAt = nil, now+s.site.ChunkGap
-		s.send(tr, o)
-		if !o.Last {
-			s.readChunk(tr)
-		}
+// read runs off the lane.
+func (s *Sender) read(tr *transfer) *outgoing {
+	o := &outgoing{SnapshotChunk: &wire.SnapshotChunk{}}
+	compared, count := bytes.Compare(tr.next, tr.heldThrough) < 0, 1
+	if compared {
+		count = blocksPerChunk
 	}
+	o.Blocks, o.size = s.site.readBlocks(tr.state, tr.next, count)
+	tr.next = o.Blocks[len(o.Blocks)-1].End
+	if o.Last = tr.next == nil; compared && !o.Last {
+		o.withheld, o.Blocks = o.Blocks, digestsOf(o.Blocks)
+	}
+	return o
+}
+
+// sendNext sends the chunks that were read ahead, as far as the window has room for them.
+func (s *Sender) sendNext(tr *transfer) {
+	for len(tr.ahead) > 0 && !tr.waking && len(tr.sent) < max(tr.window/s.site.transfers, 1) {
+		o, now := tr.ahead[0], s.site.Lane.Now()
+		if !o.digests() && slices.ContainsFunc(tr.sent, (*outgoing).digests) {
+			break // Lower keys may have to be sent first.
+		}
+		if now < tr.dueAt {
+			tr.waking = true
+			s.site.Lane.After(tr.dueAt-now, func() {
+				if tr.waking = false; !tr.ended {
+					s.sendNext(tr)
+				}
+			})
+			break
+		}
+		tr.ahead, tr.dueAt = slices.Delete(tr.ahead, 0, 1), now+s.site.ChunkGap
+		s.send(tr, o)
+	}
+	s.readAhead(tr)
 }
 
 func (s *Sender) send(tr *transfer, o *outgoing) {

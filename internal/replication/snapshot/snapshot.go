@@ -32,10 +32,10 @@ const (
 	maxQueueing = 25 * time.Millisecond
 	// Either side ends a transfer after this long without a word.
 	chunkTimeout = 10 * time.Second
-	// A shard that lacks a replica is more urgent than a build, so its disk work counts as this share of a
-	// background job. It never gets less than minShare of the time, or it would not outrun the shard's writes.
-	jobWeight = 0.2
-	minShare  = 0.25
+	// A shard that lacks a replica is more urgent than a build. So its disk work rests only once the lane's delay passes
+	// this, which is still below where writes are refused. It rests maxRest times as long as it works at most, for it must outrun the shard's writes.
+	tolerableDelay = time.Millisecond
+	maxRest        = 3
 )
 
 // Site is what the senders and receivers of one lane share.
@@ -81,8 +81,8 @@ func (s *Site) startFirst(l *line) {
 		}
 	}
 	s.Lane.Offload(first.work, func() {
-		share := min(max(s.Lane.Spare()/jobWeight, minShare), 1)
-		rest := min(time.Duration(float64(s.Lane.Now()-began)*(1/share-1)), chunkTimeout/100)
+		excess := min(float64(s.Lane.Delay()-tolerableDelay)/float64(tolerableDelay), maxRest)
+		rest := min(time.Duration(float64(s.Lane.Now()-began)*excess), chunkTimeout/100)
 		if first.done(); rest > 0 {
 			s.Lane.After(rest, next)
 		} else {

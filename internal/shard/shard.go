@@ -135,7 +135,7 @@ type Term interface {
 	// Spare returns how many such jobs the lane runs at once, on average. Clients that wait make it fewer, and less than one.
 	Spare() float64
 	// ReadAside runs read on another goroutine, and then done on the lane. The reader shows
-	// the state as it is at the call. It must not be called with the result of a command.
+	// one state, no older than the call. It must not be called with the result of a command.
 	ReadAside(read func(kv.Reader), done func())
 }
 

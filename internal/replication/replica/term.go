@@ -141,8 +141,9 @@ func (t *term) ReadAside(read func(kv.Reader), done func()) {
 	if t.r.space.Pending() > 0 {
 		t.r.commitToEngine()
 	}
-	state := t.r.space.Snapshot()
+	space := t.r.meta.Space
 	t.r.set.Lane.Offload(func() {
+		state := t.r.set.Engine.Snapshot(space)
 		defer state.Close()
 		read(state)
 	}, func() {

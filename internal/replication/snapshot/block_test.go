@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,16 +26,16 @@ func TestReplacingTheBlocksThatDifferMakesAnExactCopy(t *testing.T) {
 		state, copied := engine.Space(1), &partialCopy{space: 2, filler: engine.Fill(2)}
 		transfer := func() (sent int) {
 			state.Commit()
-			copied.resume(engine)
+			copied.resume()
 			for from, more := []byte(nil), true; more; more = from != nil {
 				blocks, _ := site.readBlocks(state, from, blocksPerChunk)
 				differing := ^uint64(0)
-				if copied.held != nil {
-					differing = compare(copied.held, digestsOf(blocks))
+				if bytes.Compare(from, copied.heldThrough) < 0 {
+					differing = copied.take(engine, digestsOf(blocks))
 				}
 				for i, b := range blocks {
 					if from = b.End; differing&(1<<i) != 0 {
-						copied.replace(b)
+						copied.take(engine, blocks[i:i+1])
 						sent++
 					}
 				}

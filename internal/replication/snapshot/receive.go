@@ -32,8 +32,7 @@ type partialCopy struct {
 	filler kv.Filler
 	// last is the greatest key that was ever added.
 	last []byte
-	// held reads what earlier transfers have left, all of which is at or below heldThrough.
-	held        kv.Reader
+	// What earlier transfers have left is all at or below this key.
 	heldThrough []byte
 }
 
@@ -111,16 +110,11 @@ func (r *Receiver) writeNext() {
 // write runs off the lane. It holds the position back until all else is durable, for that is what makes a space pass for a state.
 func (r *Receiver) write(c *partialCopy, chunk *wire.SnapshotChunk, position []byte) *wire.SnapshotAck {
 	answer := &wire.SnapshotAck{Transfer: chunk.Transfer, Sequence: chunk.Sequence}
-	switch {
-	case chunk.Sequence == 0:
-		c.resume(r.site.Engine)
+	if chunk.Sequence == 0 {
+		c.resume()
 		answer.HeldThrough = c.heldThrough
-	case len(chunk.Blocks[0].Digest) > 0:
-		answer.Differing = compare(c.held, chunk.Blocks)
-	default:
-		for _, b := range chunk.Blocks {
-			c.replace(b)
-		}
+	} else {
+		answer.Differing = c.take(r.site.Engine, chunk.Blocks)
 	}
 	if chunk.Last {
 		c.filler.Flush()
@@ -131,23 +125,28 @@ func (r *Receiver) write(c *partialCopy, chunk *wire.SnapshotChunk, position []b
 }
 
 // resume makes all that has come so far readable, and lets the keys start again from the lowest.
-func (c *partialCopy) resume(engine kv.Engine) {
-	if c.last != nil {
+func (c *partialCopy) resume() {
+	if c.heldThrough = c.last; c.last != nil {
 		c.filler.Flush()
-		space := engine.Space(c.space)
-		c.held, c.heldThrough = space.Committed(), c.last
-		space.Close()
 	}
 }
 
-func (c *partialCopy) replace(b *wire.SnapshotBlock) {
-	var held kv.Reader
-	if bytes.Compare(b.Start, c.heldThrough) <= 0 {
-		held = c.held
+// take writes blocks, or compares them if they are digests.
+func (c *partialCopy) take(engine kv.Engine, blocks []*wire.SnapshotBlock) (differing uint64) {
+	var held kv.Snapshot
+	if c.heldThrough != nil && bytes.Compare(blocks[0].Start, c.heldThrough) <= 0 {
+		held = engine.Snapshot(c.space)
+		defer held.Close()
 	}
-	if last := replace(c.filler, held, b); bytes.Compare(last, c.last) > 0 {
-		c.last = bytes.Clone(last)
+	if len(blocks[0].Digest) > 0 {
+		return compare(held, blocks)
 	}
+	for _, b := range blocks {
+		if last := replace(c.filler, held, b); bytes.Compare(last, c.last) > 0 {
+			c.last = bytes.Clone(last)
+		}
+	}
+	return 0
 }
 
 func (r *Receiver) written(in *incoming, answers []*wire.SnapshotAck) {

@@ -75,8 +75,7 @@ func (c *chunk) include(b *build) {
 }
 
 func (l *leader) readChunk(c *chunk, done func()) {
-	patched := l.state.Patches > 0
-	l.term.ReadAside(func(space kv.Reader) { c.readSlice(recordReader{space, patched}) }, func() {
+	l.term.ReadAside(c.readSlice, func() {
 		if c.full || c.atEnd {
 			done()
 		} else {
@@ -85,10 +84,10 @@ func (l *leader) readChunk(c *chunk, done func()) {
 	})
 }
 
-func (c *chunk) readSlice(records recordReader) {
+func (c *chunk) readSlice(space kv.Reader) {
 	sliceEnd, next := c.read+sliceRows, c.limit
 	c.atEnd = true
-	records.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
+	recordReader{space: space, patched: true}.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
 		if c.full || c.read == sliceEnd {
 			next, c.atEnd = bytes.Clone(key), false
 			return false

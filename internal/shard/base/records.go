@@ -132,7 +132,7 @@ func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.S
 // recordReader reads records without the machine, and so on any goroutine.
 type recordReader struct {
 	space   kv.Reader
-	patched bool // some record has a patch
+	patched bool // some record may have a patch
 }
 
 func (m *machine) recordReader() recordReader { return recordReader{m.space, m.state.Patches > 0} }

@@ -16,6 +16,8 @@ type Engine interface {
 	Space(id uint64) Space
 	// Spaces lists the spaces that hold any key.
 	Spaces() []uint64
+	// Snapshot returns a space, open or not, as of its latest commit. It may have to wait for the disk.
+	Snapshot(id uint64) Snapshot
 	// Fill begins to fill a space that has never been used, and is not open.
 	Fill(id uint64) Filler
 	// Drop deletes a space that is not open.

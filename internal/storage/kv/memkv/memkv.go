@@ -242,11 +242,14 @@ func (s *space) Commit() {
 	s.writes, s.pending = nil, 0
 }
 
-func (s *space) Snapshot() kv.Snapshot {
-	s.engine.mu.Lock()
-	defer s.engine.mu.Unlock()
-	return s.engine.committed.clone(s.id)
+// Snapshot returns a space as of its latest commit.
+func (e *Engine) Snapshot(id uint64) kv.Snapshot {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.committed.clone(id)
 }
+
+func (s *space) Snapshot() kv.Snapshot { return s.engine.Snapshot(s.id) }
 
 func (s *space) Committed() kv.Reader { return s.Snapshot() }
 

@@ -129,6 +129,9 @@ func (e *Engine) Space(id uint64) kv.Space {
 	return &space{view: view{e, id, e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id), probe: probe{gap: minProbeGap}}
 }
 
+// Snapshot returns a space as of its latest commit.
+func (e *Engine) Snapshot(id uint64) kv.Snapshot { return e.Space(id).Snapshot() }
+
 // Spaces lists the spaces that hold any key.
 func (e *Engine) Spaces() []uint64 {
 	e.drain()

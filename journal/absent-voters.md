@@ -22,6 +22,7 @@ Only the chosen one was built this time. Ten seconds is a judgement, and no meas
 
 **How.** The leader logs that the absent voter is *demoted*, which is a change of Raft's configuration, and promotes it again as soon as its node answers. It demotes only when a bare majority of an odd number is left:
 one of three, or one of the two absent of five. So a majority stays as large, and a write has as many copies. Demoting both of five would have left writes on two disks. Four voters can spare one answer, just as five can.
+(Five now demote a single absent voter too: see [two old disks](five-replicas.md#two-old-disks).)
 
 **What it costs.**
 

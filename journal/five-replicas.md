@@ -28,3 +28,27 @@ Five nodes of two cores on a shared, overloaded machine, with `bench steady --ra
 | 5 | 0.74, 0.64 | 1.22, 1.07 | 5.0, 1.2 | 892, 1,128 |
 
 So about a tenth of a millisecond, and a fifth to a third more CPU. The tails were the machine's. Each confirmation goes to all four followers, though two would do.
+
+## Two old disks
+
+**The problem.** A recovering replica of five went on with three answers of four, also if one of those came from a disk that might be an old copy itself. So if A, B and C held a write,
+and A and B were set back while C was away, the write was lost. It was found by reading. A schedule written for it (`restoreTwoOfFive`) lost entries in all four of its runs in seeds 1 to 100.
+
+To the four that run, that looks just like A and B rebooting together on good disks. But waiting for C tells the two apart, so they must wait.
+
+| Option | Verdict |
+|---|---|
+| Call it out of reach | It is not, since a copy is left. |
+| Always ask all four | One reboot beside one absent node would wait for no reason. |
+| **An answer from a disk that may be old uses up the spare one** (chosen) | It waits exactly when the missing voter and the doubtful disks make a majority. An answer is replaced once its disk is known to be current. |
+
+**What it costs.** Five replicas no longer come back unaided from a power cut that also destroys a node. As with three, that takes `give-up`.
+With two nodes of five gone for good, two of the other three cannot reboot at once either, since only one absent voter is demoted.
+
+**Where we were wrong.** The first 300 schedules with the rule stalled twice.
+
+- Five voters did not demote a single absent one, since they could spare its answer. Now that they sometimes cannot, they do. A majority of the other four is still three.
+- A damaged replica had its recovery target, and then those that had set it rebooted. They discounted its answer and waited for it, and it for a leader. Its target covers all that it lost, so it now reports that
+  as the former end of its log. Three replicas could stall in the same way.
+
+No model has two old disks. The rule is held by the scenarios of `rejoin`, and by the planted bug `old-disks-spare-an-answer`.

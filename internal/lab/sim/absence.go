@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -17,11 +18,21 @@ func (w *world) rebootBesideLost() bool {
 		if w.chance(60) {
 			p.machine.crash(true)
 			p.machine.boot()
+			if w.rebooted = nil; w.shardLacksTwo() {
+				w.rest() // Only one of the two is demoted. The other and two old disks may have been a majority.
+			}
 		}
 	}
 	w.rebooted = nil // These excuse nothing.
 	w.sleep(healthyLag)
 	return w.settle("after reboots beside a lost machine")
+}
+
+// shardLacksTwo reports whether some shard has two members on lost machines.
+func (w *world) shardLacksTwo() bool {
+	return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
+		return len(slices.DeleteFunc(slices.Clone(s.Members), w.runs)) >= 2
+	})
 }
 
 // forgetAfterReturn has a demoted voter come back. Of some shards that the suspect leads, the third replica has logged the promotion

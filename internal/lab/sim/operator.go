@@ -78,7 +78,7 @@ func (w *world) excuse(shard api.ShardID) *int {
 		case meta.Damaged && (meta.FormerEnd == nil || !w.mendable):
 			damaged++
 		case meta.Rejoining && slices.Contains(w.rebooted, p.node):
-			mayBeOld = 1 // Two old copies leave no trace, so nobody may wait for fear of them.
+			mayBeOld++
 		}
 		if group.GetIndex() > newest.Index {
 			newest = group

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// With three replicas this is the case that only an operator can decide.
-func TestFiveReplicasComeBackFromAPowerCutWithoutOneNode(t *testing.T) {
-	for seed := range uint64(3) {
-		w := plainWorld(t, seed)
+// A node that has long been gone is not needed. One that went with the power may be all that is left of a write, if two disks are old copies.
+func TestFiveReplicasComeBackFromAPowerCutWithoutOneNodeOnlyIfItHadGoneBefore(t *testing.T) {
+	for seed := range uint64(6) {
+		w, goneBefore := plainWorld(t, seed), seed < 3
 		for len(w.machines) < api.MaxReplicas {
 			w.addMachine()
 		}
@@ -27,14 +28,27 @@ func TestFiveReplicasComeBackFromAPowerCutWithoutOneNode(t *testing.T) {
 		load.startClients()
 		w.sleep(time.Second)
 
+		absent := w.othersThan(w.suspect)[0] // Nobody gives up on a machine that is not the suspect.
+		absent.crash(true)
+		absent.held++
+		if goneBefore {
+			w.sleep(replica.DefaultAbsentAfter + 5*time.Second)
+		}
 		for _, m := range w.machines {
 			m.crash(true)
 		}
-		w.othersThan(w.suspect)[0].held++ // Nobody gives up on a machine that is not the suspect.
 		for _, m := range w.machines {
 			m.boot()
 		}
 		load.stopped = true
+		if !goneBefore {
+			elections := len(w.truths[api.CatalogShard].leaders)
+			if w.sleep(5 * time.Second); len(w.truths[api.CatalogShard].leaders) > elections {
+				w.fail("the catalog has gone on without %s", absent)
+			}
+			absent.held--
+			absent.boot()
+		}
 		w.settle("after the power cut")
 	}
 }

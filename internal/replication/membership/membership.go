@@ -77,7 +77,7 @@ func logged(change Change, m *api.Member, placementVersion uint64) *wire.GroupCh
 	return &wire.GroupChange{Kind: uint32(change), Member: m, PlacementVersion: placementVersion}
 }
 
-// toDemote returns an absent voter if only a bare majority of an odd number is left. Only then does a reboot need an absent one's answer.
+// toDemote returns an absent voter of an odd number, which leaves a majority as large as it was.
 func (f Facts) toDemote() (absent *api.Member) {
 	voters, healthy := f.Group.Voters, 0
 	if f.Group.Demoted != 0 || len(voters)%2 == 0 {
@@ -95,7 +95,7 @@ func (f Facts) toDemote() (absent *api.Member) {
 			return nil
 		}
 	}
-	if healthy != len(voters)/2+1 {
+	if healthy <= len(voters)/2 {
 		return nil
 	}
 	return absent

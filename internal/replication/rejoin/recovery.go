@@ -41,8 +41,8 @@ type Facts struct {
 
 func reported(a *wire.RejoinAnswer) Position { return Position{a.LastTerm, a.LastIndex} }
 
-// Answered takes an answer whose vector has been merged. This replica's own log ends at last.
-func (s *State) Answered(a *wire.RejoinAnswer, last Position) {
+// Answered takes an answer whose vector has been merged.
+func (s *State) Answered(a *wire.RejoinAnswer, f Facts) {
 	r, theirs := s.recovery, vector(a.Vector)
 	if r == nil || compare(theirs.of(s.self), s.vector.of(s.self)) != 0 {
 		return // It answers another incarnation.
@@ -55,15 +55,19 @@ func (s *State) Answered(a *wire.RejoinAnswer, last Position) {
 	}
 	a = a.CloneVT()
 	r.changes[a.From] = Changes{a.Promoted, a.Removed}
-	if r.bothMayHaveForgotten(a, last) {
+	if r.bothMayHaveForgotten(a, f.Last) {
 		r.discounted[a.From] = a
 		return
 	}
 	delete(r.discounted, a.From)
-	// Each answer is enough by itself, so the lowest is kept: the entry that was reported may have been lost since.
-	earlier := r.answers[a.From]
-	if earlier == nil || reported(a).Before(reported(earlier)) {
+	switch earlier := r.answers[a.From]; {
+	case earlier == nil, a.Current && !earlier.Current && s.spareAnswers(f) > 0:
 		r.answers[a.From] = a
+	case reported(a).Before(reported(earlier)):
+		// The entry that was reported may have been lost since, so the lowest is kept, if it says enough.
+		if r.answers[a.From] = a; earlier.Current && !a.Current && s.spareAnswers(f) > 0 && len(s.unanswered(f)) > 0 {
+			r.answers[a.From] = earlier
+		}
 	}
 }
 
@@ -155,6 +159,22 @@ func (s *State) Advance(f Facts) (term api.Term) {
 	return term
 }
 
+// FormerEnd returns a position that covers all which a damaged replica has lost, or nil if it knows of none.
+// Once it is catching up its recovery target does, even if those who set that have rebooted since.
+func (s *State) FormerEnd(d Disk) *wire.LogEnd {
+	if !d.Damaged || s.phase != CatchingUp {
+		return d.FormerEnd
+	}
+	var target Position
+	for _, a := range s.recovery.answers {
+		target = later(target, reported(a))
+	}
+	if end := d.FormerEnd; end != nil && (Position{end.Term, end.Index}).Before(target) {
+		return end
+	}
+	return &wire.LogEnd{Term: target.Term, Index: target.Index}
+}
+
 // lostTheOnlyCopy reports whether a damaged replica is, for all that it has heard, the only voter that there has been.
 func (s *State) lostTheOnlyCopy(f Facts) bool {
 	voters := s.NewestGroup(f).Voters
@@ -196,7 +216,8 @@ func (s *State) WaitingFor(f Facts) []*api.Member {
 }
 
 // unanswered returns the voters that have not answered, or none if the answers are enough.
-// A voter that seems able to answer is waited for in any case, which costs little and guards against a second old disk.
+// One from a disk that may be an old copy uses up a spare answer: that disk, this one and a missing one may have been a majority.
+// A voter that seems able to answer is waited for in any case, which costs little.
 func (s *State) unanswered(f Facts) (missing []*api.Member) {
 	spare, expected := s.spareAnswers(f), false
 	for _, v := range s.voters(f) {
@@ -209,6 +230,8 @@ func (s *State) unanswered(f Facts) (missing []*api.Member) {
 		case s.recovery.answers[v.Replica] == nil:
 			missing = append(missing, v)
 			expected = expected || !f.Down(v.Node) && s.recovery.discounted[v.Replica] == nil
+		case !s.recovery.answers[v.Replica].Current:
+			spare--
 		}
 	}
 	if !expected && (len(missing) <= spare || s.neverVoted(f)) {

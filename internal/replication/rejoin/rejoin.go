@@ -7,6 +7,7 @@
 //  1. Recovering. It takes no part in Raft. It numbers a new incarnation of itself, and asks the
 //     other voters to record that and to say where they stand. It needs so many answers that every
 //     majority which it was ever part of has a member among them: both of two, or three of four.
+//     Three are enough only if none of those may be an old copy too.
 //     A voter that the others have demoted for its absence is in no majority, and need not answer.
 //  2. Catching up. It enters the highest term reported, as if it had voted in it. It takes
 //     entries, but does not campaign or serve, and votes only for a log that reaches the recovery

@@ -103,7 +103,7 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		if number(values["view"]) >= p.ListedBy(p.Facts, absent) {
 			return "no answer"
 		}
-		p.Answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true}, p.Last)
+		p.Answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true}, p.Facts)
 	case "tell":
 		other := s.process(words[1])
 		other.Merge(p.self, p.Vector())
@@ -169,7 +169,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 func (p *process) answer(asker *process) *wire.RejoinAnswer {
 	p.Merge(asker.self, asker.Vector())
 	a := &wire.RejoinAnswer{
-		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.start.FormerEnd,
+		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.FormerEnd(p.start.Disk),
 		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed,
 	}
 	if contains(p.Group.Voting(), p.self) {
@@ -182,7 +182,7 @@ func (p *process) deliver(at int) {
 	a := p.late[at]
 	p.late = slices.Delete(p.late, at, at+1)
 	p.Merge(a.From, a.Vector)
-	p.Answered(a, p.Last)
+	p.Answered(a, p.Facts)
 }
 
 // advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.

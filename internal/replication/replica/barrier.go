@@ -46,6 +46,10 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		done()
 		return
 	}
+	t.afterRound(done)
+}
+
+func (t *term) afterRound(done func()) {
 	c := &t.rounds
 	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done})
 	t.wantRound()

@@ -100,7 +100,7 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 	}
 	changes, disk := r.changesAfter(r.applied.Index), r.disk()
 	answer := &wire.RejoinAnswer{
-		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: disk.FormerEnd,
+		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: r.rejoin.FormerEnd(disk),
 		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since
@@ -126,7 +126,7 @@ func (s *Set) answerForAbsent(from api.NodeID, shard api.ShardID, q *wire.Rejoin
 
 func (r *replica) rejoinAnswered(a *wire.RejoinAnswer) {
 	r.merge(a.From, a.Vector)
-	r.rejoin.Answered(a, r.lastEntry())
+	r.rejoin.Answered(a, r.facts())
 	r.advanceRejoin()
 }
 
@@ -271,7 +271,14 @@ func (t *term) MajorityGivenUp() bool {
 }
 
 // forget drops what fenced followers have said. It reports false if Raft has counted some of it towards a commit that is still to come.
+// It does so too if they may have elected another leader and forgotten that: what this one knows of leases and marks is then out of date.
 func (t *term) forget(fenced []api.ReplicaID) bool {
+	if t.MayHaveForgotten(t.vector) {
+		return false
+	}
+	if vector := t.CrashVector(); t.leader != nil {
+		t.afterRound(func() { t.vector = vector })
+	}
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })
 	t.lease.Forget()
 	status := t.r.raft.Status()

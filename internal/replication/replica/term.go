@@ -37,6 +37,8 @@ const (
 type term struct {
 	env
 	number api.Term
+	// vector is the latest crash vector under which a majority is known to have had no later term.
+	vector []*wire.Incarnation
 	// Nil until every earlier term is applied.
 	leader shard.Leader
 
@@ -83,7 +85,7 @@ type follower struct {
 func (r *replica) beginTerm() {
 	invariant.Check(r.normal(), "a replica that may have forgotten something does not lead")
 	now := r.set.Lane.Now()
-	t := &term{number: r.raftTerm(), followers: map[api.ReplicaID]*follower{}, beganAt: now, majorityAt: now, heartbeatAt: now}
+	t := &term{number: r.raftTerm(), vector: r.rejoin.Vector(), followers: map[api.ReplicaID]*follower{}, beganAt: now, majorityAt: now, heartbeatAt: now}
 	t.load.since = now
 	t.env = env{r, func() bool { return r.term == t }}
 	t.snapshots = snapshot.NewSender(&r.set.snapshots, t)

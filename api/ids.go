@@ -25,6 +25,9 @@ type ReplicaID uint64
 // different shards have nothing to do with each other.
 type Term uint64
 
+// LeaderID names an index shard's leader for one term. It is random, since a shard that is restored from backups uses its terms again.
+type LeaderID uint64
+
 // LSN is a log sequence number: the position of a change among those of one base
 // shard. It is the shard's own count, and not the Raft index, since an entry of
 // the Raft log may change no record. A record's version is the LSN of its last change.

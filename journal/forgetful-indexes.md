@@ -43,4 +43,36 @@ The checker cannot judge a history that has lost writes. So the simulation's dis
 **Where we were wrong.** The first and the last went uncaught for minutes, by faults of the schedules. The last copy was brought up to date before it heard of the give-up,
 and the rival's grant was held back as long as the forgotten one. The first bug removes three guards at once, since they overlap.
 
-**What remains.** An ordinary index has no such doubt. It gets its entries back by fetching, but not a spread or a leave mark that it has forgotten.
+## An ordinary index
+
+An ordinary index has no such doubt, since it gets its entries back by fetching. But two things did not come back, and a scenario for each failed at its first run.
+
+**A spread.** Only the first bucket had it. After a restore that bucket answered alone, with 7 of 26 rows and a healthy lag, for ever.
+
+| Option | Verdict |
+|---|---|
+| Doubt, as above, and ask every source for its spreads | A source's leader has them only in memory, so they would have to be logged there anyway. One dead source would then stop every page after a power cut. |
+| Keep spreads in the catalog | Spreading would wait for the catalog, and a restored node's view is as old as its shard. |
+| Read every shard of the index while in doubt | The doubt could never end. |
+| **The first change that uses a spread sends it back to the first bucket** (chosen) | No wait and no new state. Tokens and lag cover it as they cover entries, and if the change log is trimmed the index is rebuilt as before. It costs one mutation for each value, source and term. |
+
+**A leave mark.** A source knew the index leader by its term. A restored shard elects in that term again, and so got a lease while a write rested on the mark that it had lost.
+The same assumption had a second fault, which nobody had listed: a shard whose term had gone *back* was taken for deposed, and got no lease until its term had caught up or the source had a new leader.
+
+| Option | Verdict |
+|---|---|
+| Doubt, and wait for the sources' open attempts | It mends the first fault only, and no row would be trusted while any one source is down. |
+| Start a new era of terms after reboots | The shard does not know how far its lost terms went. |
+| **Know a leader by a random id** (chosen) | Ids have no order, but none is needed. An acknowledgement follows a barrier, so its leader is no older than any heard of before the mark was sent. If another was heard of since, the source marks again. |
+
+That costs seven bytes in each fetch, and one more round trip for the marks that are under way when a source first hears of a leader. Neither was measured.
+`model/lease.pml` holds without the order of terms in 4.6 million states, and still breaks without each of its ten rules.
+
+**Our wrong guess** was that a deposed leader stays deposed. The new schedules refuted it within 13 seeds. If the two that elected its successor are set back, they confirm the old leader again, which still has
+its leases and none of its successor's marks. A source that is revived so would likewise know nothing of its successor's leases. So any leader now steps down once two replicas have begun new incarnations
+with no round confirmed in between. Reboots that come one at a time cost no election.
+
+**What needed nothing.** An invalidation follows its commit, so any lease that a restored shard gets comes with the change. A refresh is sent only after a direct fetch of the same term,
+and an aggregator keeps nothing. These were argued, and the schedules below run with both.
+
+The schedules cut a first bucket's leader off, let the others elect, spread or take marks, and then set those back (`restoreFirstBucket`, judged by `listing.go`).

@@ -1054,7 +1054,7 @@ type Reply struct {
 	//	*Reply_Sample
 	//	*Reply_Catalog
 	//	*Reply_Expect
-	//	*Reply_MarkedInTerm
+	//	*Reply_MarkedBy
 	//	*Reply_Inspect
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
@@ -1220,10 +1220,10 @@ func (x *Reply) GetExpect() *ExpectReply {
 	return nil
 }
 
-func (x *Reply) GetMarkedInTerm() api.Term {
+func (x *Reply) GetMarkedBy() api.LeaderID {
 	if x != nil {
-		if x, ok := x.Result.(*Reply_MarkedInTerm); ok {
-			return x.MarkedInTerm
+		if x, ok := x.Result.(*Reply_MarkedBy); ok {
+			return x.MarkedBy
 		}
 	}
 	return 0
@@ -1304,9 +1304,9 @@ type Reply_Expect struct {
 	Expect *ExpectReply `protobuf:"bytes,20,opt,name=expect,proto3,oneof"`
 }
 
-type Reply_MarkedInTerm struct {
-	// To a leave mark: the term of the index shard's leader that holds it.
-	MarkedInTerm api.Term `protobuf:"varint,9,opt,name=marked_in_term,json=markedInTerm,proto3,oneof"`
+type Reply_MarkedBy struct {
+	// To a leave mark: the index shard's leader that holds it.
+	MarkedBy api.LeaderID `protobuf:"fixed64,9,opt,name=marked_by,json=markedBy,proto3,oneof"`
 }
 
 type Reply_Inspect struct {
@@ -1343,7 +1343,7 @@ func (*Reply_Catalog) isReply_Result() {}
 
 func (*Reply_Expect) isReply_Result() {}
 
-func (*Reply_MarkedInTerm) isReply_Result() {}
+func (*Reply_MarkedBy) isReply_Result() {}
 
 func (*Reply_Inspect) isReply_Result() {}
 
@@ -1436,7 +1436,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xb1\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xac\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1453,8 +1453,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x06bucket\x18\f \x01(\v2\x1c.ledgerline.wire.BucketReplyH\x00R\x06bucket\x126\n" +
 	"\x06sample\x18\x0e \x01(\v2\x1c.ledgerline.wire.SampleReplyH\x00R\x06sample\x129\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1d.ledgerline.wire.CatalogReplyH\x00R\acatalog\x126\n" +
-	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x120\n" +
-	"\x0emarked_in_term\x18\t \x01(\x04B\b\xca\xf3\x18\x04TermH\x00R\fmarkedInTerm\x129\n" +
+	"\x06expect\x18\x14 \x01(\v2\x1c.ledgerline.wire.ExpectReplyH\x00R\x06expect\x12+\n" +
+	"\tmarked_by\x18\t \x01(\x06B\f\xca\xf3\x18\bLeaderIDH\x00R\bmarkedBy\x129\n" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
@@ -1646,7 +1646,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Sample)(nil),
 		(*Reply_Catalog)(nil),
 		(*Reply_Expect)(nil),
-		(*Reply_MarkedInTerm)(nil),
+		(*Reply_MarkedBy)(nil),
 		(*Reply_Inspect)(nil),
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),

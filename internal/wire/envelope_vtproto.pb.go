@@ -662,12 +662,12 @@ func (m *Reply_Expect) CloneVT() isReply_Result {
 	return r
 }
 
-func (m *Reply_MarkedInTerm) CloneVT() isReply_Result {
+func (m *Reply_MarkedBy) CloneVT() isReply_Result {
 	if m == nil {
-		return (*Reply_MarkedInTerm)(nil)
+		return (*Reply_MarkedBy)(nil)
 	}
-	r := new(Reply_MarkedInTerm)
-	r.MarkedInTerm = m.MarkedInTerm
+	r := new(Reply_MarkedBy)
+	r.MarkedBy = m.MarkedBy
 	return r
 }
 
@@ -1993,8 +1993,8 @@ func (this *Reply_Feed) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
-func (this *Reply_MarkedInTerm) EqualVT(thatIface isReply_Result) bool {
-	that, ok := thatIface.(*Reply_MarkedInTerm)
+func (this *Reply_MarkedBy) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_MarkedBy)
 	if !ok {
 		return false
 	}
@@ -2004,7 +2004,7 @@ func (this *Reply_MarkedInTerm) EqualVT(thatIface isReply_Result) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.MarkedInTerm != that.MarkedInTerm {
+	if this.MarkedBy != that.MarkedBy {
 		return false
 	}
 	return true
@@ -3596,16 +3596,17 @@ func (m *Reply_Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Reply_MarkedInTerm) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Reply_MarkedBy) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reply_MarkedInTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Reply_MarkedBy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkedInTerm))
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkedBy))
 	i--
-	dAtA[i] = 0x48
+	dAtA[i] = 0x49
 	return len(dAtA) - i, nil
 }
 func (m *Reply_Bucket) MarshalToVT(dAtA []byte) (int, error) {
@@ -4502,13 +4503,13 @@ func (m *Reply_Feed) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Reply_MarkedInTerm) SizeVT() (n int) {
+func (m *Reply_MarkedBy) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkedInTerm))
+	n += 9
 	return n
 }
 func (m *Reply_Bucket) SizeVT() (n int) {
@@ -7336,25 +7337,16 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkedInTerm", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkedBy", wireType)
 			}
-			var v api.Term
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= api.Term(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			var v api.LeaderID
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.Result = &Reply_MarkedInTerm{MarkedInTerm: v}
+			v = api.LeaderID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Result = &Reply_MarkedBy{MarkedBy: v}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)

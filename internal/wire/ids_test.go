@@ -19,7 +19,7 @@ func TestFieldsOfNamedTypesWorkWithTheProtobufRuntime(t *testing.T) {
 		"single":   &api.Member{Replica: 1 << 40, Node: 3},
 		"repeated": &api.Delta{RemovedNodes: []api.NodeID{1, 300}, RemovedShards: []api.ShardID{1 << 31}},
 		"optional": &api.WriteRequest{IfVersion: new(api.LSN(0))},
-		"oneof":    &Reply{Result: &Reply_MarkedInTerm{MarkedInTerm: 1 << 33}},
+		"oneof":    &Reply{Result: &Reply_MarkedBy{MarkedBy: 1 << 33}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			check := func(way string, got proto.Message, err error) {

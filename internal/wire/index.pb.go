@@ -29,6 +29,8 @@ const (
 	Mutation_DELETE Mutation_Op = 1
 	// Leaves the entry as it is, and only ends the attempt's intent on it.
 	Mutation_RELEASE Mutation_Op = 2
+	// Changes no entry either. It tells a value's first bucket over how many buckets the source writes that value.
+	Mutation_SPREAD Mutation_Op = 3
 )
 
 // Enum value maps for Mutation_Op.
@@ -37,11 +39,13 @@ var (
 		0: "PUT",
 		1: "DELETE",
 		2: "RELEASE",
+		3: "SPREAD",
 	}
 	Mutation_Op_value = map[string]int32{
 		"PUT":     0,
 		"DELETE":  1,
 		"RELEASE": 2,
+		"SPREAD":  3,
 	}
 )
 
@@ -145,7 +149,9 @@ type Mutation struct {
 	// The entry's leave mark follows the commit, and the change is hidden until then.
 	Invalidates bool `protobuf:"varint,10,opt,name=invalidates,proto3" json:"invalidates,omitempty"`
 	// In a base shard's logs: `fields` is left out, and is the record as this change left it.
-	Carries       bool `protobuf:"varint,11,opt,name=carries,proto3" json:"carries,omitempty"`
+	Carries bool `protobuf:"varint,11,opt,name=carries,proto3" json:"carries,omitempty"`
+	// That of a SPREAD.
+	Width         uint32 `protobuf:"varint,12,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +261,13 @@ func (x *Mutation) GetCarries() bool {
 		return x.Carries
 	}
 	return false
+}
+
+func (x *Mutation) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
 }
 
 // Position names a change of a base shard for good. An LSN alone is used again if the shard is set back.
@@ -384,8 +397,8 @@ type Fetch struct {
 	FullDisk *FullDisk `protobuf:"bytes,15,opt,name=full_disk,json=fullDisk,proto3" json:"full_disk,omitempty"`
 	// The values whose first bucket is at the index shard.
 	Spreads []*api.Spread `protobuf:"bytes,8,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	// That of the index shard's leader.
-	Term api.Term `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	// The index shard's, which is asking.
+	Leader api.LeaderID `protobuf:"fixed64,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// That of `received`.
 	Timeline uint64 `protobuf:"fixed64,11,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Where the chunks were read that the index shard has logged ahead of its checkpoint.
@@ -487,9 +500,9 @@ func (x *Fetch) GetSpreads() []*api.Spread {
 	return nil
 }
 
-func (x *Fetch) GetTerm() api.Term {
+func (x *Fetch) GetLeader() api.LeaderID {
 	if x != nil {
-		return x.Term
+		return x.Leader
 	}
 	return 0
 }
@@ -1323,7 +1336,7 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x19internal/wire/index.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\"C\n" +
 	"\aAttempt\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa6\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc8\x03\n" +
 	"\bMutation\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12,\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Mutation.OpR\x02op\x12\x10\n" +
@@ -1336,19 +1349,22 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\x0erecord_version\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\rrecordVersion\x12 \n" +
 	"\vinvalidates\x18\n" +
 	" \x01(\bR\vinvalidates\x12\x18\n" +
-	"\acarries\x18\v \x01(\bR\acarries\"&\n" +
+	"\acarries\x18\v \x01(\bR\acarries\x12\x14\n" +
+	"\x05width\x18\f \x01(\rR\x05width\"2\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\v\n" +
-	"\aRELEASE\x10\x02\"A\n" +
+	"\aRELEASE\x10\x02\x12\n" +
+	"\n" +
+	"\x06SPREAD\x10\x03\"A\n" +
 	"\bPosition\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\"[\n" +
 	"\bFullDisk\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12/\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xd6\x03\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x05state\"\xde\x03\n" +
 	"\x05Fetch\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12'\n" +
 	"\n" +
@@ -1362,9 +1378,9 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x126\n" +
 	"\tfull_disk\x18\x0f \x01(\v2\x19.ledgerline.wire.FullDiskR\bfullDisk\x12/\n" +
-	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x1c\n" +
-	"\x04term\x18\n" +
-	" \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1a\n" +
+	"\aspreads\x18\b \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12$\n" +
+	"\x06leader\x18\n" +
+	" \x01(\x06B\f\xca\xf3\x18\bLeaderIDR\x06leader\x12\x1a\n" +
 	"\btimeline\x18\v \x01(\x06R\btimeline\x12?\n" +
 	"\x0echunks_read_at\x18\f \x03(\v2\x19.ledgerline.wire.PositionR\fchunksReadAt\"l\n" +
 	"\tRefreshes\x12#\n" +

@@ -53,6 +53,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.RecordVersion = m.RecordVersion
 	r.Invalidates = m.Invalidates
 	r.Carries = m.Carries
+	r.Width = m.Width
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -123,7 +124,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.WantsLease = m.WantsLease
 	r.BacklogMs = m.BacklogMs
 	r.FullDisk = m.FullDisk.CloneVT()
-	r.Term = m.Term
+	r.Leader = m.Leader
 	r.Timeline = m.Timeline
 	if rhs := m.Spreads; rhs != nil {
 		tmpContainer := make([]*api.Spread, len(rhs))
@@ -545,6 +546,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.Carries != that.Carries {
 		return false
 	}
+	if this.Width != that.Width {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -647,7 +651,7 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 			}
 		}
 	}
-	if this.Term != that.Term {
+	if this.Leader != that.Leader {
 		return false
 	}
 	if this.Timeline != that.Timeline {
@@ -1177,6 +1181,11 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Width != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Width))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Carries {
 		i--
 		if m.Carries {
@@ -1399,10 +1408,11 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x59
 	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+	if m.Leader != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Leader))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x51
 	}
 	if len(m.Spreads) > 0 {
 		for iNdEx := len(m.Spreads) - 1; iNdEx >= 0; iNdEx-- {
@@ -2346,6 +2356,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Carries {
 		n += 2
 	}
+	if m.Width != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Width))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2421,8 +2434,8 @@ func (m *Fetch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Term != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	if m.Leader != 0 {
+		n += 9
 	}
 	if m.Timeline != 0 {
 		n += 9
@@ -3124,6 +3137,25 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Carries = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Width", wireType)
+			}
+			m.Width = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Width |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3522,24 +3554,15 @@ func (m *Fetch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
 			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= api.Term(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.Leader = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.Leader = api.LeaderID(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 11:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)

@@ -18,6 +18,8 @@ import (
 
 // leases is what the leaders of one index shard have been told, and what happened to its entries.
 type leases struct {
+	// terms has that of each leader which has sent a fetch.
+	terms    map[api.LeaderID]api.Term
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
@@ -61,7 +63,7 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 
 func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Feed, sent time.Duration) {
 	if feed.GetLease() {
-		w.truth.granted = append(w.truth.granted, grant{source, fetch.Term, feed.Through, sent + wire.SourceLeaseTime})
+		w.truth.granted = append(w.truth.granted, grant{source, w.truth.terms[fetch.Leader], feed.Through, sent + wire.SourceLeaseTime})
 	}
 }
 
@@ -82,7 +84,7 @@ func (w *watched) noteCommit(c *wire.Commit) {
 	c = c.CloneVT()
 	for _, e := range c.Mutations {
 		t := w.process.truths[e.Shard]
-		if t == nil || e.Op == wire.Mutation_RELEASE {
+		if t == nil || !e.ChangesEntry() {
 			continue
 		}
 		repair := e.RecordVersion != 0

@@ -53,6 +53,8 @@ type machine struct {
 	wallError    time.Duration
 	// stranded, unless 0, is a shard of whose log the machine hears nothing.
 	stranded api.ShardID
+	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
+	parted api.ShardID
 }
 
 // disk is all that a node keeps in its directory.

@@ -149,7 +149,7 @@ func (p *process) deliver(l *link, to *process, frame []byte) {
 		delay += p.upTo(300 * time.Millisecond)
 	}
 	l.busyUntil = max(l.busyUntil, p.now+delay)
-	frame, resets := to.machine.withoutSilenced(bytes.Clone(frame)), l.resets
+	frame, resets := to.machine.withoutSilenced(to.machine.withoutParted(p.machine, bytes.Clone(frame))), l.resets
 	to.later(l.busyUntil-p.now, func() {
 		if l.resets == resets {
 			to.receive(p.node, to.machine.withoutNews(frame))
@@ -167,7 +167,7 @@ func (p *process) echo(to *machine, data []byte) []byte {
 	node := to.disk.node
 	frame.Envelopes = slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
 		within := longest
-		if e.GetReply().GetMarkedInTerm() != 0 {
+		if e.GetReply().GetMarkedBy() != 0 {
 			within = time.Second / 2
 		} else if e.GetRejoinQuery() == nil && e.GetRejoinAnswer() == nil && e.GetCrashVector() == nil || p.chance(50) {
 			return false

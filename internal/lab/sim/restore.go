@@ -9,9 +9,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The disasters here may lose writes, so one comes only after the history has been judged. Two things are asked
-// all the same: that no email gets two owners or hides its one (contest.go), and that every index ends up with just
-// the entries that its table calls for.
+// The disasters here may lose writes, so one comes only after the history has been judged. Three things are asked
+// all the same: that no email gets two owners or hides its one (contest.go), that a page agrees with the orders that
+// are left (listing.go), and that every index ends up with just the entries that its table calls for.
 
 // grantDelay outlasts a reboot, and is within the time that a write waits for its claim.
 const grantDelay = 2500 * time.Millisecond
@@ -27,6 +27,10 @@ func (w *world) maybeDisaster(load *workload) {
 		strike = w.restoreIndexShard
 	case n >= 25 && n < 30:
 		strike = w.giveUpIndexShard
+	case n >= 75 && w.view.MostReplicas() == api.MaxReplicas:
+		strike = w.restoreTwoOfFive
+	case n >= 30 && (n < 40 || w.markFirst && len(w.machines) > 3): // A source's leader must outlast the restore for its marks to matter.
+		strike = w.restoreFirstBucket
 	}
 	if strike == nil {
 		return
@@ -53,6 +57,14 @@ func (w *world) restore(c *contest, machines []*machine) {
 		}
 		backups[m] = m.copyDisk()
 	}
+	// New writes get the time to overtake the lost ones.
+	w.setAllBack(c, backups, version, w.upTo(8*time.Second))
+}
+
+// setAllBack restores some backups together, unless the catalog has gone beyond their version.
+// Fetches are then held for a while, and some other machines may be down meanwhile.
+func (w *world) setAllBack(c *contest, backups map[*machine]*disk, version uint64, fetchesHeld time.Duration, absent ...*machine) {
+	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
 	if len(machines) < len(w.machines) {
 		w.holdingGrants = true
 		w.sleep(between(w.schedule, time.Second/4, time.Second/2))
@@ -63,24 +75,58 @@ func (w *world) restore(c *contest, machines []*machine) {
 	}
 	w.note("%v are restored from their backups", machines)
 	w.stats.Restores++
-	for _, m := range w.machines {
-		if backups[m] != nil {
-			m.crash(true)
-			m.disk = backups[m]
-		}
+	for _, m := range machines {
+		m.crash(true)
+		m.disk = backups[m]
+	}
+	for _, m := range absent {
+		m.crash(w.chance(50))
+		defer m.boot()
 	}
 	w.forgetTruths(c)
-	// New writes get the time to overtake the lost ones.
-	w.fetchesHeldUntil = w.now + w.upTo(8*time.Second)
+	w.fetchesHeldUntil = w.now + fetchesHeld
 	for _, m := range w.machines {
-		if backups[m] != nil {
+		if m.parted = 0; backups[m] != nil {
 			m.boot()
 		}
 	}
-	w.sleep(w.fetchesHeldUntil - w.now + w.upTo(time.Second))
+	w.sleep(fetchesHeld + w.upTo(time.Second))
 	if len(machines) < len(w.machines) {
 		w.sleep(grantDelay)
 	}
+}
+
+// restoreFirstBucket cuts the leader of a shard of open orders off from its fellows. The others elect one of themselves
+// and spread a value or take marks. They are then set back, so that the shard forgets that, and uses that term again.
+func (w *world) restoreFirstBucket(c *contest) {
+	l := c.startListing()
+	if l == nil || w.truths[l.shard].leader() == nil {
+		return
+	}
+	behind, version := w.truths[l.shard].leader().machine, w.view.Version
+	backups := map[*machine]*disk{}
+	for _, m := range w.holders(l.shard) {
+		if m != behind {
+			backups[m] = m.copyDisk()
+		}
+	}
+	behind.parted = l.shard
+	defer func() { behind.parted, w.losingPushes = 0, false }()
+	t := w.truths[l.shard]
+	if w.wait(5*time.Second, func() bool { return t.leader().machine != behind }) && w.chance(50) {
+		// A leader that steps down at the restore passes over one term.
+		m, term := t.leader().machine, t.term
+		m.crash(false)
+		m.boot()
+		w.wait(5*time.Second, func() bool { return t.term > term })
+	}
+	w.sleep(time.Second / 2)
+	if !w.markFirst {
+		l.spread()
+	}
+	w.sleep(time.Second)
+	w.losingPushes = true
+	w.setAllBack(c, backups, version, 0)
 }
 
 // restoreIndexShard sets back only the machines of one shard of emails. Writes on the others may hold claims that it forgets.
@@ -123,10 +169,47 @@ func (w *world) giveUpIndexShard(c *contest) {
 	w.sleep(3 * time.Second)
 }
 
+// restoreTwoOfFive has three of a shard's five replicas go on alone. Two of those are then set back while the third is down.
+// That one has all that they forget, so this shard must lose nothing.
+func (w *world) restoreTwoOfFive(c *contest) {
+	s := oneOf(w.schedule, w.view.Shards()...)
+	t := w.truths[s.Id]
+	if len(s.Members) != api.MaxReplicas || s.Kind == api.Shard_CATALOG || t.leader() == nil {
+		return
+	}
+	leader := t.leader().machine
+	others := slices.DeleteFunc(w.holders(s.Id), func(m *machine) bool { return m == leader })
+	behind, three := others[:2], []*machine{leader, others[2], others[3]}
+	w.rand.Shuffle(len(three), func(i, j int) { three[i], three[j] = three[j], three[i] })
+	absent, backups := three[0], map[*machine]*disk{three[1]: three[1].copyDisk(), three[2]: three[2].copyDisk()}
+	version := w.view.Version
+	for _, m := range behind {
+		m.parted = s.Id
+	}
+	defer func() { behind[0].parted, behind[1].parted, w.spared = 0, 0, 0 }()
+	w.sleep(time.Second / 2)
+	w.spared = s.Id
+	w.note("shard %d must lose nothing", s.Id)
+	w.setAllBack(c, backups, version, 0, absent)
+}
+
+// withoutParted takes from a frame what passes between a parted replica and its fellows.
+func (m *machine) withoutParted(from *machine, data []byte) []byte {
+	if m.parted == 0 && from.parted == 0 {
+		return data
+	}
+	return m.without(data, func(e *wire.Envelope) bool {
+		return e.ToShard != 0 && e.ToShard == e.FromShard && (e.ToShard == m.parted || e.ToShard == from.parted) && e.GetRequest() == nil && e.GetReply() == nil
+	})
+}
+
 // forgetTruths keeps only what is still so after a loss.
 func (w *world) forgetTruths(c *contest) {
 	c.losses++
-	for _, t := range w.truths {
+	for id, t := range w.truths {
+		if id == w.spared {
+			continue
+		}
 		old := *t
 		*t = *newTruth()
 		t.partial = true

@@ -138,8 +138,12 @@ type world struct {
 	stalledUntil time.Duration
 	// No index shard's fetch is sent before then.
 	fetchesHeldUntil time.Duration
-	// While holdingGrants is set, base shards hear late that their claims are granted.
+	// While holdingGrants is set, base shards hear late that their claims are granted, or their marks placed.
 	holdingGrants bool
+	// While losingPushes is set, index shards get only the changes that they fetch.
+	losingPushes bool
+	// spared, unless 0, is a shard that must lose nothing in a disaster.
+	spared api.ShardID
 
 	stats Stats
 	err   error

@@ -41,7 +41,7 @@ type truth struct {
 }
 
 func newTruth() *truth {
-	return &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -201,7 +201,7 @@ func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duratio
 		e.After(held, func() { e.Call(to, req, timeout, done) })
 		return
 	}
-	if claim := req.GetIntent(); claim != nil && !claim.Mark {
+	if intent := req.GetIntent(); intent != nil && intent.Committed == 0 {
 		done = e.late(done)
 	}
 	e.Replica.Call(to, req, timeout, e.checking(to, req, done))
@@ -215,8 +215,9 @@ func (e watchedEnv) CallFor(parent *shard.Request, to api.ShardID, req *wire.Req
 func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Reply)) func(*wire.Reply) {
 	var reached api.LSN
 	var term api.Term
+	var terms map[api.LeaderID]api.Term
 	if t := w.process.truths[to]; t != nil && !t.forked {
-		reached, term = t.reached, t.term
+		reached, term, terms = t.reached, t.term, t.terms
 	}
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
 	return func(reply *wire.Reply) {
@@ -226,7 +227,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 				w.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was committed", w.id, to, read.Lsn, reached)
 			}
 		}
-		if marked := reply.GetMarkedInTerm(); marked != 0 && marked < term {
+		if marked := terms[reply.GetMarkedBy()]; marked != 0 && marked < term {
 			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
 		w.process.noteShown(to, reply)
@@ -274,6 +275,9 @@ type watchedTerm struct {
 }
 
 func (t watchedTerm) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	if fetch := req.GetFetch(); fetch != nil {
+		t.truth.terms[fetch.Leader] = t.Number()
+	}
 	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
 }
 
@@ -283,5 +287,7 @@ func (t watchedTerm) CallFor(parent *shard.Request, to api.ShardID, req *wire.Re
 
 func (t watchedTerm) Tell(to shard.Address, req *wire.Request) {
 	t.truth.reached = max(t.truth.reached, req.GetFeed().GetThrough())
-	t.Term.Tell(to, req)
+	if !t.process.losingPushes {
+		t.Term.Tell(to, req)
+	}
 }

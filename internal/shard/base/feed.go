@@ -38,6 +38,8 @@ type feed struct {
 	heardAt     time.Duration // when it told of that
 	fullDisk    *wire.FullDisk
 	fullUntil   time.Duration
+	// spreads has, by value, the widths that this leader's changes have told it of.
+	spreads map[string]uint32
 	lease
 }
 
@@ -134,7 +136,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 		f.pushed = 0
 		reply.Current = afterBarrier
 		if afterBarrier && fetch.WantsLease {
-			reply.Lease = l.grant(b, f, fetch.Term, now)
+			reply.Lease = l.grant(b, f, fetch.Leader, now)
 		}
 	}
 	return reply
@@ -173,17 +175,6 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 			f.subscriber = shard.Address{}
 		}
 		l.term.Tell(to, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})
-	}
-}
-
-// hearSpreads learns of wider spreads. They are in their first bucket's log, so
-// every query from now on reads all their buckets.
-func (l *leader) hearSpreads(b *build, spreads []*api.Spread) {
-	for _, s := range spreads {
-		if l.widths[b.Build] == nil {
-			l.widths[b.Build] = map[string]uint32{}
-		}
-		l.widths[b.Build][string(s.Value)] = max(l.widths[b.Build][string(s.Value)], s.Width)
 	}
 }
 

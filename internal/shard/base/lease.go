@@ -33,40 +33,43 @@ type lease struct {
 	// Marks are placed until then. It covers every grant, also an earlier leader's.
 	markUntil    time.Duration
 	noGrantUntil time.Duration
-	// A mark lives in the memory of the index shard's leader. This is the latest term heard of there.
-	term api.Term
-	// These count the removals under way there: those that were marked in that term, and the rest.
-	marked, unmarked int
+	// holder is the index shard's leader that was last heard of, or nil.
+	holder *holder
+	// removals counts those under way there.
+	removals int
 }
 
-// removal is an entry that an attempt under way removes. Its term is that of the index shard's leader that has its mark, or 0 if none has.
+// holder is a leader of an index shard, for as long as no other is heard of. A mark lives only in its memory.
+// It is known by a random id, since a shard that is restored from backups uses its terms again.
+type holder struct {
+	id api.LeaderID
+	// marked counts the removals under way whose marks it has.
+	marked int
+}
+
+// removal is an entry that an attempt under way removes. markedAt is nil if nobody has its mark.
 type removal struct {
 	*lease
-	term api.Term
+	markedAt *holder
 }
 
-// hearOf notes a term of the index shard.
-func (s *lease) hearOf(term api.Term) {
-	if term > s.term {
-		// The new leader knows nothing of the old one's marks.
-		s.term = term
-		s.unmarked += s.marked
-		s.marked = 0
+func (s *lease) hearOf(leader api.LeaderID) {
+	if s.holder == nil || s.holder.id != leader {
+		s.holder = &holder{id: leader}
 	}
 }
 
 // count adds to the removals under way.
 func (r removal) count(n int) {
-	if r.term != 0 && r.term == r.lease.term {
-		r.marked += n
-	} else {
-		r.unmarked += n
+	r.removals += n
+	if r.markedAt != nil {
+		r.markedAt.marked += n
 	}
-	invariant.Check(r.marked >= 0 && r.unmarked >= 0, "a removal ends as what it is counted as, marked or unmarked")
+	invariant.Check(r.removals >= 0, "a removal ends only once")
 }
 
-func (w *write) noteRemoval(f *feed, term api.Term) {
-	r := removal{&f.lease, term}
+func (w *write) noteRemoval(f *feed, markedAt *holder) {
+	r := removal{&f.lease, markedAt}
 	r.count(1)
 	w.removals = append(w.removals, r)
 }
@@ -79,17 +82,14 @@ func (b *build) usesMarks() bool {
 
 // grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
 // either way, so that the unmarked attempts drain and the next fetch gets one.
-func (l *leader) grant(b *build, f *feed, term api.Term, now time.Duration) bool {
+func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
 	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
 		return false
 	}
-	f.hearOf(term)
-	if term < f.term {
-		return false // The caller has been deposed.
-	}
+	f.hearOf(to)
 	f.markUntil = now + leaseWait
-	return f.unmarked == 0
+	return f.holder.marked == f.removals
 }
 
 // leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must
@@ -109,25 +109,31 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 }
 
 // mark calls done once an entry is marked, or need not be, or the caller has gone.
+//
+// The leader that acknowledges a mark has passed a barrier since it was sent, so any other that had been heard
+// of by then can answer no page. One that was first heard of meanwhile may be the later, and have a lease.
 func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	if l.term.Now() >= f.markUntil || w.req.Answered() {
-		w.noteRemoval(f, 0)
+		w.noteRemoval(f, nil)
 		done()
 		return
 	}
 	w.intend(leave)
+	holder := f.holder
 	l.term.Call(leave.Shard, intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			f.noGrantUntil = l.term.Now() + noGrantTime
-		}
-		f.hearOf(reply.GetMarkedInTerm())
-		if reply.Error != nil || reply.GetMarkedInTerm() < f.term {
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
 			return
 		}
+		if f.holder != holder {
+			l.mark(w, leave, f, done)
+			return
+		}
+		f.hearOf(reply.GetMarkedBy())
 		failpoint.Hit("mark-placed")
 		f.noGrantUntil = 0
-		w.noteRemoval(f, f.term)
+		w.noteRemoval(f, f.holder)
 		done()
 	})
 }

@@ -25,6 +25,7 @@
 //	undo.go      the earlier versions that retries are answered with
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
+//	spreads.go   choosing among the buckets of a hot value
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them

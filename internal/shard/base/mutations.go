@@ -68,7 +68,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	// An entry stays in its bucket for as long as its value does.
 	value := valueOf(after)
 	if !had || !bytes.Equal(valueOf(before), value) {
-		width = max(b.frozenWidth(value), l.widths[b.Build][string(value)])
+		width = l.chooseWidth(c, b, after)
 	}
 	if width != b.frozenWidth(value) {
 		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width})

@@ -303,6 +303,7 @@ func (l *leader) decided(w *write, result any) {
 	c, tookEffect := result.(*wire.Commit)
 	invariant.Check(!invariant.On || l.holdsLatch(w), "a latch is held until its attempt has been applied")
 	l.remember(c)
+	l.noteSpreads(c.GetMutations())
 	for _, r := range w.removals {
 		r.count(-1)
 	}

@@ -188,3 +188,55 @@ func TestALastCopyRefusesWithoutHearingFromTheCatalog(t *testing.T) {
 	s.signUp("bob", "b@x").gets(api.Error_INDEX_NOT_READY)
 	x.expectLost(true)
 }
+
+func TestARestoredIndexShardGetsItsSpreadsBack(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	first := orders.bucket(doc(`"merchant":1`), 0)
+	restore := first.BackUp()
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	ids := s.openMany(26)
+	for _, id := range ids {
+		s.home(id).FailOver() // The new leader knows of no spread.
+	}
+
+	restore()
+	s.Hold(commits(first)) // A spread counts as soon as it has arrived.
+	s.Run(4 * tick)
+	orders.list().shows(ids...)
+}
+
+func TestAMarkThatARestoreForgetsLetsNoRowThrough(t *testing.T) {
+	for name, step := range map[string]func(*scenario) steps{
+		"while its commit is in flight":  func(s *scenario) steps { return commits(s.home("ann")) },
+		"while its answer is on the way": func(*scenario) steps { return answered(intent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, orders := twoOrders(t, openOrders())
+			restore := orders.shard().BackUp()
+			orders.shard().FailOver() // The leader after the restore has this term too.
+			s.Run(4 * tick)
+			held := s.Hold(step(s))
+			closing := s.closeOrder("ann")
+			held.Await()
+			restore()
+			s.Run(4 * tick)
+			s.Hold(changes)
+			held.Release()
+			closing.succeeds()
+			orders.list().shows("bob")
+		})
+	}
+}
+
+func TestARestoredIndexShardGetsLeasesThoughItsTermHasGoneBack(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	restore := orders.shard().BackUp()
+	orders.shard().FailOver()
+	orders.shard().FailOver()
+	s.Run(4 * tick)
+	restore()
+	s.Run(time.Second)
+	s.expect(orders.checks("ann", "bob") == 0, "rows are checked on read")
+}

@@ -83,7 +83,7 @@ type asked struct {
 // ask fills in what all fetches say.
 func (in *Ingester) ask(s *source, fetch *wire.Fetch, now freshness.Instant) asked {
 	fetch.Build = in.state.Index.Build
-	fetch.Term = in.term.Number()
+	fetch.Leader = in.id
 	fetch.Checkpoint = in.state.Checkpoint(s.position)
 	fetch.Received = s.received
 	fetch.Timeline = s.timeline

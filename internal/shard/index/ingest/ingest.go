@@ -58,6 +58,7 @@ type Ingester struct {
 	log      *state.Proposer
 	listener Listener
 	options  Options
+	id       api.LeaderID
 
 	sources []*source
 	spans   []*span
@@ -66,6 +67,8 @@ type Ingester struct {
 	marks   state.Intents
 	pace    pace
 	flushes []flush
+	// recalled has the widths that the shard had forgotten until a source's change brought them back (base/spreads.go).
+	recalled map[string]int
 
 	// overall is what holds for every source. It is worked out again when it is outdated and somebody asks.
 	overall         proven
@@ -111,6 +114,7 @@ type source struct {
 func New(s *state.State, term shard.Term, log *state.Proposer, listener Listener, options Options) *Ingester {
 	in := &Ingester{
 		state: s, term: term, log: log, listener: listener, options: options,
+		id: api.LeaderID(term.Rand().Uint64() | 1), recalled: map[string]int{},
 		marks: state.NewIntents(len(s.Table.Ranges), false), overall: nothingProven, startedAt: term.Now(),
 	}
 	in.cache = topn.New(options.CacheBytes, in.scanVisible)

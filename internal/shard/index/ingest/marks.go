@@ -10,7 +10,7 @@ import (
 // A leave mark says that a write may be about to remove an entry, or to outdate the record that it carries.
 //
 // It need not be logged. A mark only limits what a source lease vouches for, and a new leader here starts
-// with no leases. The source is told the term that has its mark, and grants a later term no lease until
+// with no leases. The source is told which leader has its mark, and grants any other no lease until
 // the marked attempt is decided (base/lease.go).
 
 // Mark places a leave mark, and acknowledges it after a barrier. Without the barrier a later leader
@@ -29,7 +29,7 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 	}
 	in.term.Barrier(req, func() {
 		failpoint.Hit("intent-placed")
-		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedInTerm{MarkedInTerm: in.term.Number()}})
+		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
 	})
 }
 

@@ -24,6 +24,11 @@ func (in *Ingester) Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry
 	in.cache.Scan(p, lo, hi, func(e state.Entry) bool { return visit(e, in.trusts(e, leases)) })
 }
 
+// Width returns over how many buckets a value is spread, as far as the visible changes go.
+func (in *Ingester) Width(value []byte) int {
+	return max(in.state.Width(value), in.recalled[string(value)])
+}
+
 // Prefetch returns the engine's reads for a query's first page, or nil.
 func (in *Ingester) Prefetch(p *schema.Plan) func(kv.Reader) { return in.cache.Prefetch(p) }
 
@@ -31,6 +36,9 @@ func (in *Ingester) makeVisible(b *batch) {
 	s := b.source
 	for _, change := range b.feed.Mutations {
 		in.cache.Apply(change)
+		if value := change.Key[:change.SortAt]; change.Op == wire.Mutation_SPREAD && int(change.Width) > in.Width(value) {
+			in.recalled[string(value)] = int(change.Width)
+		}
 	}
 	in.endMarks(s, b.feed)
 	s.queued--
@@ -72,7 +80,7 @@ func (in *Ingester) scanVisible(lo, hi []byte, descending bool, visit func(state
 func (in *Ingester) unapplied(lo, hi []byte, compare func(a, b []byte) int) (changes []*wire.Mutation) {
 	for _, b := range slices.Backward(in.queue.batches[:in.queue.admitted]) {
 		for _, change := range slices.Backward(b.feed.Mutations) {
-			if change.Op != wire.Mutation_RELEASE && state.Within(change.Key, lo, hi) {
+			if change.ChangesEntry() && state.Within(change.Key, lo, hi) {
 				changes = append(changes, change)
 			}
 		}

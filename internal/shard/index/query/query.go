@@ -41,6 +41,8 @@ type Entries interface {
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
 	// Trusts reports whether an entry that was just read is known to match its record now.
 	Trusts(state.Entry) bool
+	// Width returns over how many buckets a value is spread. It is no further behind than Scan.
+	Width(value []byte) int
 	// Lag returns how far behind Scan may be.
 	Lag() freshness.Lag
 	// Expensive reports whether pages cost so much at present that identical queries should be coalesced.
@@ -160,7 +162,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 		return
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
-	width := s.state.Width(p.Value)
+	width := s.entries.Width(p.Value)
 	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() {
 		s.servePage(req, q, p)
 		return
@@ -170,7 +172,12 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.entries.Await(req, p.positions, func() {
-		s.scatterGather(req, q, p, func(whole page) {
+		width := s.entries.Width(p.Value)
+		s.scatterGather(req, q, p, width, func(whole page) {
+			if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
+				s.servePage(req, q, p)
+				return
+			}
 			answer := whole.asAnswer(p.Plan)
 			answer.Relays = s.hotspots.Relays(p.Value)
 			s.recycle(whole)

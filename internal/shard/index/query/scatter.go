@@ -33,8 +33,7 @@ type scatter struct {
 }
 
 // scatterGather reads every bucket of a value, and merges their rows. The Entries must have been awaited.
-func (s *Server) scatterGather(req *shard.Request, q *api.QueryRequest, p plan, done func(page)) {
-	width := s.state.Width(p.Value)
+func (s *Server) scatterGather(req *shard.Request, q *api.QueryRequest, p plan, width int, done func(page)) {
 	if width == 1 {
 		s.scanBucket(req, p, done)
 		return

@@ -90,7 +90,7 @@ func PrefetchScan(lo, hi []byte, descending bool, rows int) func(kv.Reader) {
 // mutate applies a change or a chunk's entry, unless something newer is there.
 // To find that out takes a read, so the caller says whether there may be.
 func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
-	if change.Op == wire.Mutation_RELEASE || mayBeStale && m.newestVersion(source, change.Key) >= change.Version {
+	if !change.ChangesEntry() || mayBeStale && m.newestVersion(source, change.Key) >= change.Version {
 		return
 	}
 	m.saved.Newest[source] = max(m.saved.Newest[source], change.Version)

@@ -145,6 +145,9 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 			m.recentWritesOf(source).noteChange(change)
 		}
 		m.mutate(source, change, change.Version < m.saved.Newest[source])
+		if change.Op == wire.Mutation_SPREAD {
+			m.widen(&api.Spread{Value: change.Key[:change.SortAt], Width: change.Width})
+		}
 		m.claims.End(source, change)
 		m.saved.Changes++
 	}

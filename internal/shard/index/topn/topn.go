@@ -55,7 +55,7 @@ func New(limit cache.Size, uncached Scanner) *Cache {
 
 // Apply must be called for each mutation, at the moment when the Scanner begins to reflect it.
 func (c *Cache) Apply(change *wire.Mutation) {
-	if change.Op == wire.Mutation_RELEASE {
+	if !change.ChangesEntry() {
 		return
 	}
 	if change.SortAt == 0 { // A repair's delete does not say where its value ends.

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// listing checks pages where writes may be lost, so that the checker cannot. It opens orders for a merchant of its own,
+// and closes every other one for good. So until the next loss, an order that has been read as closed is in no
+// page, and one that is to stay open and has been read is in every page whose lag does not excuse it.
+type listing struct {
+	*contest
+	by     *client
+	match  fields
+	value  []byte
+	shard  api.ShardID // the merchant's first bucket
+	orders int
+}
+
+// listedAfter is how long after reading an open order a page is asked for it.
+const listedAfter = time.Second
+
+// startListing returns nil if the index of open orders is not ready.
+func (c *contest) startListing() *listing {
+	table := c.view.TableNamed(orders)
+	x := topology.IndexNamed(table, c.open.Name)
+	if x.GetState() != api.Index_READY {
+		return nil
+	}
+	l := &listing{contest: c, by: c.newClient("lister"), match: c.open.value(merchants)}
+	l.by.timeout = 4 * time.Second
+	l.value = must(schema.NewIndex(table, x.Definition).Value(l.match.Encode()))
+	l.shard = schema.BucketShard(x.Ranges, l.value, 0)
+	l.step()
+	return l
+}
+
+// spread goes straight to the first bucket, since the catalog's leader may be the machine that is cut off.
+func (l *listing) spread() {
+	l.by.call(l.shard, &wire.Request{Op: &wire.Request_Spread{Spread: &api.Spread{Value: l.value, Width: 3}}}, func(history.Call, *wire.Reply, error) {})
+}
+
+func listed(order int) fields { return fields{"id": int64(contestIDs + order)} }
+
+func staysOpen(order int) bool { return order%2 == 0 }
+
+func (l *listing) step() {
+	if l.stopped {
+		return
+	}
+	if l.losses == 0 {
+		l.add(l.orders)
+		l.orders++
+	} else {
+		l.check(l.rand.IntN(l.orders))
+	}
+	l.after(between(l.schedule, 0, 150*time.Millisecond), l.step)
+}
+
+func (l *listing) add(order int) {
+	write := func(op api.WriteRequest_Op, set fields, then func()) {
+		l.running++
+		l.by.write(l.newWrite(op, orders, listed(order), set), func(reply *api.WriteReply) {
+			if l.running--; reply != nil {
+				then()
+			}
+		})
+	}
+	write(api.WriteRequest_PUT, fields{"merchant": l.match["merchant"], "created": int64(order), "status": "open"}, func() {
+		if !staysOpen(order) {
+			write(api.WriteRequest_UPDATE, fields{"status": "closed"}, func() { l.check(order) })
+		}
+	})
+}
+
+// check reads an order, and then the page that has room only for it.
+func (l *listing) check(order int) {
+	losses, at := l.losses, &api.Bound{Fields: fields{"created": int64(order)}.Encode()}
+	page := func(judge func(*api.QueryReply)) {
+		l.by.query(&api.QueryRequest{Table: orders, Index: l.open.Name, Match: l.match.Encode(), Lower: at, Upper: at}, func(reply *api.QueryReply) {
+			if reply != nil && l.losses == losses {
+				judge(reply)
+			}
+		})
+	}
+	l.by.get(&api.GetRequest{Table: orders, Key: listed(order).Encode()}, func(reply *api.GetReply) {
+		switch {
+		case reply.GetVersion() == 0:
+		case history.Decode(reply.Record)["status"] == "closed":
+			page(func(reply *api.QueryReply) {
+				if len(reply.Records) > 0 {
+					l.fail("after a loss, a page has closed order %v", listed(order))
+				}
+			})
+		case staysOpen(order):
+			l.after(listedAfter, func() {
+				page(func(reply *api.QueryReply) {
+					if len(reply.Records) == 0 && reply.LagMs != nil && int64(*reply.LagMs) < listedAfter.Milliseconds() {
+						l.fail("after a loss, a page lacks open order %v", listed(order))
+					}
+				})
+			})
+		}
+	})
+}

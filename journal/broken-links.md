@@ -46,5 +46,7 @@ In `chaos` two traps forbid detours with a failpoint. Frames can now overtake ea
 - `give-up` asks whether the node answers, and a node behind a broken link did not. An operator could give up a node that was serving. The check now counts detours.
 - The first `chaos` run that demanded service failed twice, each time just after a reboot, and not because of any link. A node that is starting refuses calls before it has authenticated them, and charged each to the
   connection's allowance as a stranger. After nine it stopped reading, so no later call could admit the connection, and all hung until it was closed at 10 s. Refusals no longer stop the reading.
+- One schedule of 700 stalled once [absent voters](absent-voters.md) were demoted. A node that had been cut off for 14 s was connected again at the very instant that another was cut off, so it was never promoted.
+  That wait is the price of demotion, and going on would be unsafe. The simulation now excuses exactly that case, by what the replicas have applied, and counts it.
 
 **Not covered.** A client that can reach no replica of a shard is not served, though it may reach other nodes. A `status` without the catalog, and a new node's joining, use direct connections only.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -93,6 +94,27 @@ func (w *world) hasMajorities(side []*machine) bool {
 	})
 }
 
+// countsOnDemoted reports whether some machines have a shard's majority only with a voter that is demoted: it was absent
+// for long, and another left before it could be promoted. They must then wait, for the reason in journal/absent-voters.md.
+func (w *world) countsOnDemoted(side []*machine) bool {
+	within := func(m *api.Member) bool { return m != nil && slices.Contains(side, w.homes[m.Node]) && w.runs(m) }
+	for _, s := range w.view.Shards() {
+		newest := &wire.Group{}
+		for _, m := range side {
+			if _, group, _ := m.process.stored(s.Id); group.GetIndex() > newest.Index {
+				newest = group
+			}
+		}
+		voting := slices.DeleteFunc(slices.Clone(newest.Voting()), func(m *api.Member) bool { return !within(m) })
+		if within(membership.Find(newest.Voters, newest.Demoted)) && len(voting) <= len(newest.Voting())/2 {
+			w.note("shard %d has a connected majority only with its demoted voter", s.Id)
+			w.stats.DemotedMajorities++
+			return true
+		}
+	}
+	return false
+}
+
 // brokenLinks breaks one set of links after another, under load, and has something else happen during each. Whenever
 // a majority is connected it must answer every call, build and drop an index, and keep its leaders, with no link mended.
 func (l *workload) brokenLinks() {
@@ -118,7 +140,7 @@ func (l *workload) brokenLinks() {
 		build := l.builds()
 		l.cross(side)
 		l.sleep(leasesOver)
-		if l.err != nil || !l.hasMajorities(side) {
+		if l.err != nil || !l.hasMajorities(side) || l.countsOnDemoted(side) {
 			continue
 		}
 		while := fmt.Sprint(side, " were connected")

@@ -56,18 +56,18 @@ type Result struct {
 
 // Stats shows that schedules do what they are meant to.
 type Stats struct {
-	Time                                      time.Duration
-	Calls, Answered, CallerChecked, Forwarded int
-	Faults, OldDisks, Restores, LaterActs     int
-	Elections, Snapshots, Moves, Spreads      int
-	Builds, FailedBuilds, Rebuilds            int
-	Damaged, DamagedPairs                     int
-	Compared, Differences, Fives              int
-	Drops, Upgrades, TooOld                   int
-	Leased, ReadsChecked, LastCopies          int
-	Demotions, RebootsBesideLost              int
-	GiveUps                                   GiveUps
-	Random                                    RandomStats
+	Time                                            time.Duration
+	Calls, Answered, CallerChecked, Forwarded       int
+	Faults, OldDisks, Restores, LaterActs           int
+	Elections, Snapshots, Moves, Spreads            int
+	Builds, FailedBuilds, Rebuilds                  int
+	Damaged, DamagedPairs                           int
+	Compared, Differences, Fives                    int
+	Drops, Upgrades, TooOld                         int
+	Leased, ReadsChecked, LastCopies                int
+	Demotions, DemotedMajorities, RebootsBesideLost int
+	GiveUps                                         GiveUps
+	Random                                          RandomStats
 }
 
 // Add sums up two runs.
@@ -80,7 +80,7 @@ func (s *Stats) Add(t Stats) {
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
-		s.Demotions + t.Demotions, s.RebootsBesideLost + t.RebootsBesideLost, s.GiveUps.plus(t.GiveUps),
+		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.GiveUps.plus(t.GiveUps),
 		s.Random.plus(t.Random),
 	}
 }

@@ -68,3 +68,16 @@ under that load, six rebuilds over a few thousand rows took 35 to 65 s. The faul
 
 **On two cores, with the race detector,** 64 readers that each waited for their answer were refused. Tries that the client had given up count as open too, which put them just over the 64 that are never refused.
 For lookups that floor is now 256. The demo's shoppers, who never pause, met back-pressure there and gave up; they now wait as the refusal asks, and the demo says so.
+
+## Elections, checked again
+
+`bench overload` at about twice the capacity for 12 to 15 s, on five cores of a machine whose load average was 60 to 70. One run each.
+
+| | Elections |
+|---|--:|
+| Three nodes with a core each, and the generator on two others: the Go client; HTTP; HTTP with a flood of new connections | 0; 0; 0 |
+| Nodes and generator on the same five cores, by the Go client: 3 nodes; 6 nodes; sign-ups of 4 KB | 0; 0; 0 |
+| The same by HTTP, 3 nodes, with up to 30,000 calls open | **960** |
+
+In the last, the nodes took each other for down five times, and called themselves sick three times. We suppose that the generator starved them, which no node can tell from a pause, but did not trace it.
+In the flood of connections only 8% of the capacity was served, since most were closed before their first request.

@@ -179,14 +179,10 @@ func (l *workload) cross(side []*machine) {
 		lost := &wire.Lost{Nodes: []api.NodeID{l.lostNode}}
 		m.process.do(func() { m.process.host.GiveUp(lost) })
 		l.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) {})
-	case n == 0 && l.maxLogBytes != 0:
-		x := oneOf(l.schedule, l.open, l.byEmail)
-		l.silenced = oneOf(l.schedule, topology.IndexNamed(l.view.TableNamed(x.Table), x.Name).Ranges...).Shard
-		l.note("shard %d is down for long enough to fall off the change log", l.silenced)
-		l.sleep(2 * longest)
-		l.silenced = 0
+	case l.maxLogBytes != 0 && l.chance(50):
+		l.pushOffChangeLog(oneOf(l.schedule, l.open, l.byEmail))
 	case !allConnected || !l.await("the shards to be whole while all were connected", l.whole):
-	case n == 1:
+	case n <= 1:
 		m.keepDown(0, l.chance(70))
 	case n == 2:
 		l.note("%s copies every shard anew", m)
@@ -199,6 +195,29 @@ func (l *workload) cross(side []*machine) {
 		m.stopGently(time.Second)
 		l.sleep(time.Second)
 	}
+}
+
+// pushOffChangeLog has an index rebuilt, by writing more than a short change log holds while one of its shards is down.
+func (l *workload) pushOffChangeLog(x *shopIndex) {
+	l.silenced = oneOf(l.schedule, topology.IndexNamed(l.view.TableNamed(x.Table), x.Name).Ranges...).Shard
+	l.note("shard %d is down for long enough to fall off the change log", l.silenced)
+	c, end := l.newClient("pusher"), l.now+2*longest
+	var write func(*api.WriteReply)
+	write = func(*api.WriteReply) {
+		req := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder())
+		if x == l.byEmail { // An update needs no claim, and the entry carries the record.
+			req = l.newWrite(api.WriteRequest_UPDATE, users, l.key(users), fields{"portrait": strings.Repeat("x", 500)})
+		}
+		if l.now < end {
+			l.after(10*time.Millisecond, func() { c.write(req, write) })
+		} else {
+			l.running--
+		}
+	}
+	l.running++
+	write(nil)
+	l.sleep(end - l.now)
+	l.silenced = 0
 }
 
 func (l *workload) mustBuildAndDrop(while string) {

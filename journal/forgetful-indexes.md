@@ -75,4 +75,11 @@ with no round confirmed in between. Reboots that come one at a time cost no elec
 **What needed nothing.** An invalidation follows its commit, so any lease that a restored shard gets comes with the change. A refresh is sent only after a direct fetch of the same term,
 and an aggregator keeps nothing. These were argued, and the schedules below run with both.
 
-The schedules cut a first bucket's leader off, let the others elect, spread or take marks, and then set those back (`restoreFirstBucket`, judged by `listing.go`).
+The schedules cut one replica of a first bucket off, let the others elect and spread or take marks, and then set those back (`forgetSpread` and `forgetMarks`, judged by `listing.go`).
+The reused term went uncaught through three drafts of them. A restored replica forces a new term on each of its shards, so a source keeps its write under way only if none of its own machines is restored.
+
+| Planted bug | First seed that caught it |
+|---|--:|
+| `restored-index-forgets-spread` | 9 |
+| `restored-index-reuses-term` | 24 |
+| `leader-outlives-forgotten-term` | 9 |

@@ -25,18 +25,17 @@ type listing struct {
 // listedAfter is how long after reading an open order a page is asked for it.
 const listedAfter = time.Second
 
-// startListing returns nil if the index of open orders is not ready.
-func (c *contest) startListing() *listing {
+// newListing returns nil if the index of open orders is not ready.
+func (c *contest) newListing(merchant int) *listing {
 	table := c.view.TableNamed(orders)
 	x := topology.IndexNamed(table, c.open.Name)
 	if x.GetState() != api.Index_READY {
 		return nil
 	}
-	l := &listing{contest: c, by: c.newClient("lister"), match: c.open.value(merchants)}
+	l := &listing{contest: c, by: c.newClient("lister"), match: c.open.value(merchant)}
 	l.by.timeout = 4 * time.Second
 	l.value = must(schema.NewIndex(table, x.Definition).Value(l.match.Encode()))
 	l.shard = schema.BucketShard(x.Ranges, l.value, 0)
-	l.step()
 	return l
 }
 
@@ -62,6 +61,7 @@ func (l *listing) step() {
 	l.after(between(l.schedule, 0, 150*time.Millisecond), l.step)
 }
 
+// add gives each order a customer, so that its close may change two indexes, and then marks first.
 func (l *listing) add(order int) {
 	write := func(op api.WriteRequest_Op, set fields, then func()) {
 		l.running++
@@ -71,7 +71,7 @@ func (l *listing) add(order int) {
 			}
 		})
 	}
-	write(api.WriteRequest_PUT, fields{"merchant": l.match["merchant"], "created": int64(order), "status": "open"}, func() {
+	write(api.WriteRequest_PUT, fields{"merchant": l.match["merchant"], "customer": l.match["merchant"], "created": int64(order), "status": "open"}, func() {
 		if !staysOpen(order) {
 			write(api.WriteRequest_UPDATE, fields{"status": "closed"}, func() { l.check(order) })
 		}

@@ -29,8 +29,10 @@ func (w *world) maybeDisaster(load *workload) {
 		strike = w.giveUpIndexShard
 	case n >= 75 && w.view.MostReplicas() == api.MaxReplicas:
 		strike = w.restoreTwoOfFive
-	case n >= 30 && (n < 40 || w.markFirst && len(w.machines) > 3): // A source's leader must outlast the restore for its marks to matter.
-		strike = w.restoreFirstBucket
+	case n >= 30 && n < 45:
+		strike = w.forgetSpread
+	case n >= 45 && len(w.machines) > 4:
+		strike = w.forgetMarks
 	}
 	if strike == nil {
 		return
@@ -96,15 +98,47 @@ func (w *world) setAllBack(c *contest, backups map[*machine]*disk, version uint6
 	}
 }
 
-// restoreFirstBucket cuts the leader of a shard of open orders off from its fellows. The others elect one of themselves
-// and spread a value or take marks. They are then set back, so that the shard forgets that, and uses that term again.
-func (w *world) restoreFirstBucket(c *contest) {
-	l := c.startListing()
+// forgetSpread cuts the leader of a shard of open orders off from its fellows. They elect one of themselves and
+// spread a value. They are then set back, so that the shard forgets both, and the old leader may go on in its term.
+func (w *world) forgetSpread(c *contest) {
+	l := c.newListing(merchants)
 	if l == nil || w.truths[l.shard].leader() == nil {
 		return
 	}
-	behind, version := w.truths[l.shard].leader().machine, w.view.Version
-	backups := map[*machine]*disk{}
+	t := w.truths[l.shard]
+	behind := t.leader().machine
+	w.restoreAllBut(behind, l, func() {
+		w.wait(5*time.Second, func() bool { return t.leader().machine != behind })
+		l.spread()
+	})
+}
+
+// forgetMarks has a shard of open orders take marks in a term that it then forgets, and uses again. A restored replica forces a new
+// term on its shard, which ends the writes under way. So this needs a source that has no replica on the machines that are set back.
+func (w *world) forgetMarks(c *contest) {
+	for merchant := merchants; merchant < merchants+8; merchant++ {
+		l := c.newListing(merchant)
+		if l == nil || w.truths[l.shard].leader() == nil {
+			return
+		}
+		leader, holders := w.truths[l.shard].leader().machine, w.holders(l.shard)
+		for _, behind := range holders {
+			restored := func(m *machine) bool { return m != behind && slices.Contains(holders, m) }
+			spared := func(r *api.Range) bool { return !slices.ContainsFunc(w.holders(r.Shard), restored) }
+			if slices.ContainsFunc(w.view.TableNamed(orders).Ranges, spared) {
+				w.restoreAllBut(behind, l, func() {
+					leader.crash(false)
+					leader.boot()
+				})
+				return
+			}
+		}
+	}
+}
+
+// restoreAllBut keeps one replica of a listing's shard from hearing of something, and then sets the others' machines back to before it.
+func (w *world) restoreAllBut(behind *machine, l *listing, happen func()) {
+	version, backups := w.view.Version, map[*machine]*disk{}
 	for _, m := range w.holders(l.shard) {
 		if m != behind {
 			backups[m] = m.copyDisk()
@@ -112,21 +146,11 @@ func (w *world) restoreFirstBucket(c *contest) {
 	}
 	behind.parted = l.shard
 	defer func() { behind.parted, w.losingPushes = 0, false }()
-	t := w.truths[l.shard]
-	if w.wait(5*time.Second, func() bool { return t.leader().machine != behind }) && w.chance(50) {
-		// A leader that steps down at the restore passes over one term.
-		m, term := t.leader().machine, t.term
-		m.crash(false)
-		m.boot()
-		w.wait(5*time.Second, func() bool { return t.term > term })
-	}
-	w.sleep(time.Second / 2)
-	if !w.markFirst {
-		l.spread()
-	}
-	w.sleep(time.Second)
+	l.step()
+	happen()
+	w.sleep(1500 * time.Millisecond)
 	w.losingPushes = true
-	w.setAllBack(c, backups, version, 0)
+	w.setAllBack(l.contest, backups, version, 0)
 }
 
 // restoreIndexShard sets back only the machines of one shard of emails. Writes on the others may hold claims that it forgets.

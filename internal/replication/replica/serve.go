@@ -100,9 +100,7 @@ func (r *replica) avoided() bool {
 
 // serve passes on all but the requests that concern Raft itself.
 func (t *term) serve(req *shard.Request) {
-	if req.Priority() != wire.Routine {
-		t.load.count++
-	}
+	t.r.countLoad(req.Request)
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
@@ -289,6 +287,7 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 	if req.GetFetch() != nil || req.GetAggregate() != nil {
 		e.r.set.Counters.Fetches.Add(1)
 	}
+	e.r.countLoad(req)
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
 			done(reply)
@@ -300,6 +299,7 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	if req.GetRead() != nil {
 		e.r.set.Counters.BaseReads.Add(1)
 	}
+	e.r.countLoad(req)
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
 			done(reply)
@@ -308,5 +308,6 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 }
 
 func (e env) Tell(to shard.Address, req *wire.Request) {
+	e.r.countLoad(req)
 	e.r.set.Send(to.Node, &wire.Envelope{ToShard: to.Shard, FromShard: e.r.shard, Body: &wire.Envelope_Request{Request: req}})
 }

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"os"
 	"slices"
 )
 
@@ -12,9 +11,6 @@ import (
 //
 // The copysets are not stored. Each plan reads them from where the shards are, so they change only when they must.
 // Nor does the end of moves depend on them: a move that only gathers must also add to the pairs of shards that share a link.
-
-// trial chooses a placement to compare with: "scattered", "few" for two triples a node, or "greedy" for no copysets.
-var trial = os.Getenv("LEDGERLINE_PLACEMENT")
 
 type copyset struct{ nodes []*node }
 
@@ -38,7 +34,7 @@ func (p *Plan) findCopysets() {
 			}
 		}
 	}
-	if trial != "" || len(zones) == 0 {
+	if len(zones) == 0 {
 		return
 	}
 	perZone := (Replicas + len(zones) - 1) / len(zones)
@@ -109,19 +105,9 @@ func (s *shard) pull(n, from *node) (sum pull) {
 		if n.copyset != nil && other.copyset == n.copyset {
 			sum.fellows++
 		}
-		shared := other.shared[n]
+		sum.shared += other.shared[n]
 		if n == from {
-			shared--
-		}
-		switch {
-		case trial == "scattered":
-			sum.shared -= shared
-		case trial != "few":
-			sum.shared += shared
-		case shared > 0:
-			sum.shared += 1<<20 - shared
-		case len(n.shared) < 4 && len(other.shared) < 4:
-			sum.shared += 1 << 20
+			sum.shared--
 		}
 	}
 	return sum

@@ -38,6 +38,8 @@ machines, and each file says how far to trust its own.
 - [consistency-checks](consistency-checks.md): replicas compare checksums span by span, and the majority decides.
 - [five-replicas](five-replicas.md): three or five, for each table and for the catalog, and changed online.
 - [placement](placement.md): where replicas go, and how they move.
+- [copysets](copysets.md): replicas on fixed triples, and what that costs a rebuild and a failure.
+- [leaders-by-load](leaders-by-load.md): leaders follow a recorded load, and nodes may differ in size.
 - [documents-and-keys](documents-and-keys.md): records stay bytes, and all numbers have one key encoding.
 - [reshape](reshape.md): eleven folders, one barrier and one router; the lines before and after.
 - [typed-ids](typed-ids.md): a type for each kind of id, for terms and for LSNs, in generated code too.

@@ -1,5 +1,7 @@
 # Placement and the catalog
 
+Two choices below were later reversed: replicas now go on [copysets](copysets.md), and [leaders are placed by load](leaders-by-load.md).
+
 ## The problem
 
 One planner must suit 9 nodes with 127 replicas each and 900 nodes with one or two. Load is even only within a table or

@@ -48,7 +48,7 @@ type Report struct {
 	GivenUp []api.ReplicaID `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
-	// The leader's requests and commands a second, over the last few seconds. Absent until it has led for that long.
+	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
 	Load          *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

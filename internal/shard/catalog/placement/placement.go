@@ -4,10 +4,10 @@
 // In order of importance it wants: each shard's replicas on as many nodes that are not
 // being emptied; as few of them in one zone as can be; each table and index
 // spread evenly, since load is even only within one of those; all replicas
-// spread evenly; shards gathered on few links (see copysets.go); and leaders
-// spread evenly, as replicas are. Every move that is not a repair
-// improves the first of these measures that it changes, so moves come to an
-// end and none is ever undone.
+// spread evenly; shards gathered on few links (copysets.go); and leaders
+// spread evenly, by their load or else as replicas are (leaders.go). Evenly
+// means in proportion to the nodes' sizes. Every move that is not a repair
+// improves the first of these measures that it changes, so moves come to an end.
 //
 // In a large cluster the catalog's nodes are emptied of all else.
 //

@@ -59,6 +59,7 @@ In seeds 1 to 1,000 the simulation played the operator 104, 31 and 32 times for 
 |---|---|
 | Two damaged logs never mended each other (seeds 660003013, 660003938 and 660007113 at 7519856) | Compaction dropped the entries after a hole before the other node could be reached, though some were last copies. They are now written anew, like any others. |
 | The same, for one entry | A start forgot all applied entries of a damaged log, and the other log needed one. It now forgets them only up to the last that is lost. |
+| The same, where the other log had lost a later applied entry | The hole could not be filled, and the entries after it were in no other log. The other replica now takes those, and leads. |
 | A new shard's replica waited for a lost machine after its process restarted (seed 660030019) | Its log had not been synced, and the saved view might have been older than the log, listing a replica that had come and gone. The log now notes the view's version before anything is removed by it. |
 | Four or five voters waited for a dead one's longer log | The other answers were enough. Its answer is now dropped. |
 | Five voters spared no answer while one was being removed | A majority of four is still three. |

@@ -865,7 +865,7 @@ type Mend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// Only a log that has this entry holds the same ones before it.
+	// Only a log that has this entry holds the same ones before it. If it is just before `first`, it is the end of the asker's log.
 	Anchor        *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields

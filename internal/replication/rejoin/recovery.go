@@ -87,6 +87,11 @@ func (r *recovery) bothMayHaveForgotten(a *wire.RejoinAnswer, last Position) boo
 	return lost(mine) && (lost(theirs) || !theirs.Current) || lost(theirs) && !mine.Current
 }
 
+// Discounts reports whether a replica's answer is held not to count, and this one still needs answers.
+func (s *State) Discounts(replica api.ReplicaID) bool {
+	return s.phase == Recovering && s.recovery.discounted[replica] != nil
+}
+
 func later(p, q Position) Position {
 	if p.Before(q) {
 		return q

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -16,7 +17,8 @@ import (
 //   - Entries that its state has applied: nothing. The log forgets them.
 //   - Other entries: it is damaged, and goes on with the log up to the first of them. Meanwhile it
 //     asks the other replicas for them, which needs no leader. Once it has them all it is as it was.
-//     So two replicas that have lost different entries mend each other.
+//     So two replicas that have lost different entries mend each other. If another has them only in its state,
+//     that one takes the entries after them instead, and so comes to have all that either had.
 //   - Its state, or perhaps its vote: it is damaged until a leader has brought it up to date.
 //     It vouches for a replica that may have forgotten something too only if some log reaches as far as its own did (package rejoin).
 //
@@ -121,6 +123,14 @@ func (r *replica) askForHole(node api.NodeID) {
 	}
 }
 
+// askForTail asks a damaged replica for the entries that its log has beyond this one's.
+func (r *replica) askForTail(node api.NodeID, end *wire.LogEnd) {
+	if last := r.lastEntry(); last.Index < end.Index {
+		query := &wire.Mend{First: last.Index + 1, Last: end.Index, Anchor: &wire.LogEnd{Term: last.Term, Index: last.Index}}
+		r.send(node, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: query}})
+	}
+}
+
 // receiveMend needs no term and no phase. An index and a term name the same entries in every log of the shard.
 func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
@@ -129,12 +139,19 @@ func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 		return
 	}
 	r.flush() // If Raft has taken other entries, the hole is gone.
-	if current, ok := r.log.Hole(); !ok || current != hole || !r.meta.Damaged {
+	current, holed := r.log.Hole()
+	fillsHole := holed && current == hole && r.meta.Damaged
+	isTail := !holed && r.rejoin.Phase() == rejoin.Recovering && r.lastEntry() == rejoin.Position{Term: m.Anchor.GetTerm(), Index: m.First - 1} && hole.Anchor < m.First
+	if !fillsHole && !isTail {
 		return
 	}
 	lent := make([]*raftpb.Entry, len(m.Entries))
 	for i, e := range m.Entries {
 		lent[i] = &raftpb.Entry{Index: new(m.First + uint64(i)), Term: new(uint64(e.Term)), Type: raftpb.EntryType(e.Type).Enum(), Data: slices.Clone(e.Data)}
+	}
+	if isTail {
+		r.takeTail(lent)
+		return
 	}
 	mended, err := r.log.Mend(lent)
 	if err != nil {
@@ -145,6 +162,15 @@ func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	} else {
 		r.askForHole(from)
 	}
+}
+
+// takeTail is safe as a message from these entries' leader would be. It replaces nothing, and nobody is told.
+func (r *replica) takeTail(lent []*raftpb.Entry) {
+	r.log.Append(lent)
+	if term, _, commit := r.log.HardState(); term < lent[len(lent)-1].GetTerm() {
+		r.log.SetHardState(lent[len(lent)-1].GetTerm(), 0, commit)
+	}
+	r.restartMended()
 }
 
 func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
@@ -158,7 +184,7 @@ func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
 }
 
 func (r *replica) restartMended() {
-	r.logger.Info("this replica has its lost entries back")
+	r.logger.Info("this replica has fetched entries that a damaged log had lost, or alone held")
 	r.restoreCommit()
 	if former := r.meta.FormerEnd; former != nil && !endsBefore(r.knownEnd(), former) {
 		r.markWhole()

@@ -124,10 +124,13 @@ func (s *Set) answerForAbsent(from api.NodeID, shard api.ShardID, q *wire.Rejoin
 	}
 }
 
-func (r *replica) rejoinAnswered(a *wire.RejoinAnswer) {
+func (r *replica) rejoinAnswered(from api.NodeID, a *wire.RejoinAnswer) {
 	r.merge(a.From, a.Vector)
 	r.rejoin.Answered(a, r.facts())
 	r.advanceRejoin()
+	if r.rejoin.Discounts(a.From) && a.FormerEnd != nil {
+		r.askForTail(from, a.FormerEnd)
+	}
 }
 
 func (r *replica) advanceRejoin() {

@@ -164,7 +164,7 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 		r.answerRejoin(from, body.RejoinQuery)
 	case *wire.Envelope_RejoinAnswer:
 		if body.RejoinAnswer.To == r.id {
-			r.rejoinAnswered(body.RejoinAnswer)
+			r.rejoinAnswered(from, body.RejoinAnswer)
 		}
 	case *wire.Envelope_CrashVector:
 		if body.CrashVector.To == r.id {

@@ -62,5 +62,7 @@ In seeds 1 to 1,000 the simulation played the operator 104, 31 and 32 times for 
 | The same, where the other log had lost a later applied entry | The hole could not be filled, and the entries after it were in no other log. The other replica now takes those, and leads. |
 | A new shard's replica waited for a lost machine after its process restarted (seed 660030019) | Its log had not been synced, and the saved view might have been older than the log, listing a replica that had come and gone. The log now notes the view's version before anything is removed by it. |
 | Four or five voters waited for a dead one's longer log | The other answers were enough. Its answer is now dropped. |
+| A replica that rebooted waited for a damaged one that was already catching up | That one had its recovery target, which bounds what it can have lost. It now reports that as its former end. |
+| A process that restarted with a hole in one log took all its replicas for old copies | The marker was not believed unless every log was whole. It now is unless a gap is unaccounted for. |
 | Five voters spared no answer while one was being removed | A majority of four is still three. |
 | A replica waited for a dead node that its old view did not have it watch | It took the node for alive. |

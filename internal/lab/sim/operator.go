@@ -38,7 +38,9 @@ func (w *world) playOperator(reports []*wire.Report) (refusal string) {
 	lost := &wire.Lost{}
 	var count *int
 	for _, r := range reports {
-		if w.lostNode != 0 && slices.Contains(r.WaitingFor, w.lostNode) {
+		if slices.ContainsFunc(r.WaitingFor, func(node api.NodeID) bool { return w.hasYetToHearOf(node, r.Shard) }) {
+			continue // It waits for the catalog.
+		} else if w.lostNode != 0 && slices.Contains(r.WaitingFor, w.lostNode) {
 			lost.Nodes = []api.NodeID{w.lostNode}
 		} else if r.WaitingDamaged != 0 {
 			lost.Replicas = append(lost.Replicas, r.WaitingDamaged)
@@ -122,6 +124,11 @@ func (w *world) excuse(shard api.ShardID) *int {
 	default:
 		return &counts.LostBesideReboot
 	}
+}
+
+func (w *world) hasYetToHearOf(node api.NodeID, shard api.ShardID) bool {
+	p := w.processOf(node)
+	return p != nil && p.host.View().Shard(shard) == nil
 }
 
 func (w *world) runs(m *api.Member) bool { return m != nil && w.processOf(m.Node) != nil }

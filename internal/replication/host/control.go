@@ -67,7 +67,8 @@ func (c *control) openLog() {
 			cfg.Fatal(err)
 		}
 	}
-	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && !c.host.logsLackAnything() {
+	// A gap that summaries account for does not count: each replica knows what that took from it.
+	if cfg.Marker.Vouches(found.Run, cfg.Logs.Durable()) && !c.host.logsMayBeMissing() {
 		c.meta.Incarnation = found.Incarnation
 	} else if len(logs) == 0 {
 		c.firstRun = cfg.Marker.Vouches(cfg.View.Node(cfg.Node).GetStore(), 0)

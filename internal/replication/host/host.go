@@ -195,13 +195,6 @@ func (h *Host) logsMayBeMissing() bool {
 	return len(h.cfg.Logs.Damage()) > 0 && (len(logs) == 0 || slices.ContainsFunc(logs, (*raftlog.Log).Doubtful))
 }
 
-// logsLackAnything reports whether a gap has taken anything from a replica's log. Every start finds a gap again
-// until its segment is dropped, and one that has been made good must not keep the marker from vouching.
-func (h *Host) logsLackAnything() bool {
-	lacks := func(l *raftlog.Log) bool { return l.ID() != nodeLog && !l.Intact() }
-	return h.logsMayBeMissing() || slices.ContainsFunc(h.cfg.Logs.Logs(), lacks)
-}
-
 // Run works until the context ends or the log fails.
 func (h *Host) Run(ctx context.Context, sockets sched.Sockets) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -186,17 +186,18 @@ func (s *State) lostTheOnlyCopy(f Facts) bool {
 	return s.recovery.Damaged && len(voters) == 1 && voters[0].Replica == s.self
 }
 
-// MayVoteFor reports whether a log that ends at last reaches the recovery target.
-func (s *State) MayVoteFor(last Position) bool {
+// Target returns the recovery target of a replica that is catching up. A log that reaches it has all that this one may have forgotten.
+func (s *State) Target() (target Position) {
 	if s.recovery != nil {
 		for _, a := range s.recovery.answers {
-			if last.Before(reported(a)) {
-				return false
-			}
+			target = later(target, reported(a))
 		}
 	}
-	return s.InRaft()
+	return target
 }
+
+// MayVoteFor reports whether a log that ends at last reaches the recovery target.
+func (s *State) MayVoteFor(last Position) bool { return s.InRaft() && !last.Before(s.Target()) }
 
 // WaitingFor returns the replicas whose answers are missing, or that are down with a log which this one has yet to reach.
 // Where this replica's own damage discounts a sound one's answer it names itself, since it is the one to give up.

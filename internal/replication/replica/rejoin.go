@@ -99,6 +99,9 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 		return
 	}
 	changes, disk := r.changesAfter(r.applied.Index), r.disk()
+	if target := r.rejoin.Target(); disk.Damaged && r.rejoin.Phase() == rejoin.CatchingUp {
+		disk.FormerEnd = &wire.LogEnd{Term: target.Term, Index: target.Index} // By now it knows how much it can have lost.
+	}
 	answer := &wire.RejoinAnswer{
 		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: r.rejoin.FormerEnd(disk),
 		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
@@ -173,7 +176,9 @@ func (r *replica) reportWaiting() *wire.Report {
 			report.WaitingFor = append(report.WaitingFor, m.Node)
 		}
 	}
-	if len(report.WaitingFor) == 0 && r.rejoin.Phase() != rejoin.Recovering {
+	// Without a leader, a damaged replica may be what the others wait for.
+	stuck := r.rejoin.Phase() == rejoin.CatchingUp && r.meta.Damaged && r.leader == 0
+	if len(report.WaitingFor) == 0 && r.rejoin.Phase() != rejoin.Recovering && !stuck {
 		return nil
 	}
 	if r.meta.Damaged {

@@ -35,7 +35,7 @@ func (in *Ingester) fetchIfNeeded(s *source) {
 	if !needed || in.term.Now() < s.pausedUntil {
 		return
 	}
-	if behind || len(s.catchUps) > 0 && s.queued == 0 {
+	if behind || len(s.catchUps) > 0 && s.queued == 0 && s.catchUps[0].since < in.term.Now() {
 		in.fetch(s)
 	}
 	if forToken {

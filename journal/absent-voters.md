@@ -64,5 +64,6 @@ In seeds 1 to 1,000 the simulation played the operator 104, 31 and 32 times for 
 | Four or five voters waited for a dead one's longer log | The other answers were enough. Its answer is now dropped. |
 | A replica that rebooted waited for a damaged one that was already catching up | That one had its recovery target, which bounds what it can have lost. It now reports that as its former end. |
 | A process that restarted with a hole in one log took all its replicas for old copies | The marker was not believed unless every log was whole. It now is unless a gap is unaccounted for. |
+| After a give-up, a replica of the catalog waited for a view that only the catalog could bring | Answers now carry the shard's plan, and whoever gives a replica up stores the plan with that. |
 | Five voters spared no answer while one was being removed | A majority of four is still three. |
 | A replica waited for a dead node that its old view did not have it watch | It took the node for alive. |

@@ -696,7 +696,9 @@ type ReplicaMeta struct {
 	// The space whose state it has given up. It is kept until a snapshot is installed.
 	FormerSpace uint64 `protobuf:"varint,12,opt,name=former_space,json=formerSpace,proto3" json:"former_space,omitempty"`
 	// While it is damaged: where its log ended, if it is sure of that and of its vote.
-	FormerEnd     *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
+	FormerEnd *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
+	// The shard in the catalog when it last gave a replica up. The others need that version, and its node may not have saved it.
+	PlanAtGiveUp  *api.Shard `protobuf:"bytes,14,opt,name=plan_at_give_up,json=planAtGiveUp,proto3" json:"plan_at_give_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *ReplicaMeta) GetFormerSpace() uint64 {
 func (x *ReplicaMeta) GetFormerEnd() *LogEnd {
 	if x != nil {
 		return x.FormerEnd
+	}
+	return nil
+}
+
+func (x *ReplicaMeta) GetPlanAtGiveUp() *api.Shard {
+	if x != nil {
+		return x.PlanAtGiveUp
 	}
 	return nil
 }
@@ -1218,7 +1227,9 @@ type RejoinAnswer struct {
 	// Where a damaged replica's log ended, if it is sure of that and of its vote.
 	FormerEnd *LogEnd `protobuf:"bytes,50,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
 	// Its disk is known to be no old copy, so it has lost nothing that it does not know of.
-	Current       bool `protobuf:"varint,12,opt,name=current,proto3" json:"current,omitempty"`
+	Current bool `protobuf:"varint,12,opt,name=current,proto3" json:"current,omitempty"`
+	// The shard in its node's copy of the catalog. While the catalog is down, the asker has no other way to a newer one.
+	Plan          *api.Shard `protobuf:"bytes,13,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1342,6 +1353,13 @@ func (x *RejoinAnswer) GetCurrent() bool {
 		return x.Current
 	}
 	return false
+}
+
+func (x *RejoinAnswer) GetPlan() *api.Shard {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
 }
 
 type SnapshotChunk struct {
@@ -1796,7 +1814,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xb2\x03\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xef\x03\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1810,7 +1828,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\bR\trejoining\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
 	"\n" +
-	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\"<\n" +
+	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12;\n" +
+	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
@@ -1837,7 +1856,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xff\x03\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xa9\x04\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -1854,7 +1873,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
 	"\n" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
-	"\acurrent\x18\f \x01(\bR\acurrent\"\x8f\x02\n" +
+	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
+	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\x8f\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1927,7 +1947,8 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*api.Member)(nil),      // 20: ledgerline.v1.Member
 	(*api.Consistency)(nil), // 21: ledgerline.v1.Consistency
 	(api.Shard_Kind)(0),     // 22: ledgerline.v1.Shard.Kind
-	(api.Disk_State)(0),     // 23: ledgerline.v1.Disk.State
+	(*api.Shard)(nil),       // 23: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 24: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
@@ -1942,21 +1963,23 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	9,  // 12: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 13: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 14: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 15: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 16: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 17: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 18: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 19: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	17, // 20: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	23, // 21: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	9,  // 13: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 14: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	12, // 15: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 16: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 17: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 18: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 19: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 20: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	23, // 21: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	17, // 22: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	24, // 23: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -279,6 +279,13 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 		}
 		r.Vector = tmpContainer
 	}
+	if rhs := m.PlanAtGiveUp; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
+			r.PlanAtGiveUp = vtpb.CloneVT()
+		} else {
+			r.PlanAtGiveUp = proto.Clone(rhs).(*api.Shard)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -457,6 +464,13 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Removed = tmpContainer
+	}
+	if rhs := m.Plan; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
+			r.Plan = vtpb.CloneVT()
+		} else {
+			r.Plan = proto.Clone(rhs).(*api.Shard)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -974,6 +988,13 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
 		return false
 	}
+	if equal, ok := interface{}(this.PlanAtGiveUp).(interface{ EqualVT(*api.Shard) bool }); ok {
+		if !equal.EqualVT(that.PlanAtGiveUp) {
+			return false
+		}
+	} else if !proto.Equal(this.PlanAtGiveUp, that.PlanAtGiveUp) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1256,6 +1277,13 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if this.Current != that.Current {
+		return false
+	}
+	if equal, ok := interface{}(this.Plan).(interface{ EqualVT(*api.Shard) bool }); ok {
+		if !equal.EqualVT(that.Plan) {
+			return false
+		}
+	} else if !proto.Equal(this.Plan, that.Plan) {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
@@ -2098,6 +2126,28 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlanAtGiveUp != nil {
+		if vtmsg, ok := interface{}(m.PlanAtGiveUp).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.PlanAtGiveUp)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.FormerEnd != nil {
 		size, err := m.FormerEnd.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2554,6 +2604,28 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Plan != nil {
+		if vtmsg, ok := interface{}(m.Plan).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Plan)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.Current {
 		i--
@@ -3333,6 +3405,16 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 		l = m.FormerEnd.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PlanAtGiveUp != nil {
+		if size, ok := interface{}(m.PlanAtGiveUp).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.PlanAtGiveUp)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3520,6 +3602,16 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	}
 	if m.Current {
 		n += 2
+	}
+	if m.Plan != nil {
+		if size, ok := interface{}(m.Plan).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Plan)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FormerEnd != nil {
 		l = m.FormerEnd.SizeVT()
@@ -5425,6 +5517,50 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanAtGiveUp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PlanAtGiveUp == nil {
+				m.PlanAtGiveUp = &api.Shard{}
+			}
+			if unmarshal, ok := interface{}(m.PlanAtGiveUp).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PlanAtGiveUp); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6549,6 +6685,50 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Current = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Plan == nil {
+				m.Plan = &api.Shard{}
+			}
+			if unmarshal, ok := interface{}(m.Plan).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Plan); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerEnd", wireType)

@@ -15,8 +15,9 @@ type recovery struct {
 	answers map[api.ReplicaID]*wire.RejoinAnswer
 	// discounted holds those that do not, since a write may have been on that disk and this one alone.
 	discounted map[api.ReplicaID]*wire.RejoinAnswer
-	// group is the newest that any answer has shown.
+	// group and plan are the newest that any answer has shown.
 	group *wire.Group
+	plan  *api.Shard
 	// changes holds the unapplied changes of the group, by the replica that last reported them.
 	changes map[api.ReplicaID]Changes
 }
@@ -33,7 +34,7 @@ type Facts struct {
 	// Group is the one that it has applied, and Last the end of its log.
 	Group *wire.Group
 	Last  Position
-	// Plan is the shard in its node's copy of the catalog, or nil.
+	// Plan is the shard in the newest copy of the catalog that it knows, or nil.
 	Plan *api.Shard
 	// Down reports whether a node seems to be down. It decides only how long to wait.
 	Down func(node api.NodeID) bool
@@ -54,6 +55,7 @@ func (s *State) Answered(a *wire.RejoinAnswer, f Facts) {
 		r.group = a.Group.CloneVT()
 	}
 	a = a.CloneVT()
+	r.plan = s.NewestPlan(a.Plan)
 	r.changes[a.From] = Changes{a.Promoted, a.Removed}
 	if r.bothMayHaveForgotten(a, f.Last) {
 		r.discounted[a.From] = a
@@ -136,6 +138,14 @@ func (s *State) NewestGroup(f Facts) *wire.Group {
 	return f.Group
 }
 
+// NewestPlan returns a plan, or a newer one that a recovering replica has heard of.
+func (s *State) NewestPlan(plan *api.Shard) *api.Shard {
+	if s.recovery != nil && s.recovery.plan.GetVersion() > plan.GetVersion() {
+		return s.recovery.plan
+	}
+	return plan
+}
+
 // Advance moves on as far as the facts allow. If that ends the phase Recovering, it returns the
 // term that the replica must be in, at least, and cast no new vote in. Otherwise it returns 0.
 func (s *State) Advance(f Facts) (term api.Term) {
@@ -170,10 +180,7 @@ func (s *State) FormerEnd(d Disk) *wire.LogEnd {
 	if !d.Damaged || s.phase != CatchingUp {
 		return d.FormerEnd
 	}
-	var target Position
-	for _, a := range s.recovery.answers {
-		target = later(target, reported(a))
-	}
+	target := s.target()
 	if end := d.FormerEnd; end != nil && (Position{end.Term, end.Index}).Before(target) {
 		return end
 	}
@@ -186,8 +193,8 @@ func (s *State) lostTheOnlyCopy(f Facts) bool {
 	return s.recovery.Damaged && len(voters) == 1 && voters[0].Replica == s.self
 }
 
-// Target returns the recovery target of a replica that is catching up. A log that reaches it has all that this one may have forgotten.
-func (s *State) Target() (target Position) {
+// target returns the recovery target. A log that reaches it has all that this one may have forgotten.
+func (s *State) target() (target Position) {
 	if s.recovery != nil {
 		for _, a := range s.recovery.answers {
 			target = later(target, reported(a))
@@ -197,7 +204,7 @@ func (s *State) Target() (target Position) {
 }
 
 // MayVoteFor reports whether a log that ends at last reaches the recovery target.
-func (s *State) MayVoteFor(last Position) bool { return s.InRaft() && !last.Before(s.Target()) }
+func (s *State) MayVoteFor(last Position) bool { return s.InRaft() && !last.Before(s.target()) }
 
 // WaitingFor returns the replicas whose answers are missing, or that are down with a log which this one has yet to reach.
 // Where this replica's own damage discounts a sound one's answer it names itself, since it is the one to give up.

@@ -62,9 +62,18 @@ func (r *replica) storeRejoin() {
 
 func (r *replica) normal() bool { return r.rejoin.Phase() == rejoin.Normal }
 
+// plan returns the shard in the newest copy of the catalog that this replica knows of.
+func (r *replica) plan() *api.Shard {
+	plan := r.set.View().Shard(r.shard)
+	if stored := r.meta.PlanAtGiveUp; stored.GetVersion() > plan.GetVersion() {
+		plan = stored
+	}
+	return r.rejoin.NewestPlan(plan)
+}
+
 func (r *replica) facts() rejoin.Facts {
 	return rejoin.Facts{
-		Node: r.set.Self, Group: r.applied.Group, Last: r.lastEntry(), Plan: r.set.View().Shard(r.shard),
+		Node: r.set.Self, Group: r.applied.Group, Last: r.lastEntry(), Plan: r.plan(),
 		// A node that is not watched shares no shard with this one by the view, and would never be found down.
 		Down: func(node api.NodeID) bool { return r.set.Peer(node).Down || !r.set.Peer(node).Watched },
 	}
@@ -99,12 +108,9 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 		return
 	}
 	changes, disk := r.changesAfter(r.applied.Index), r.disk()
-	if target := r.rejoin.Target(); disk.Damaged && r.rejoin.Phase() == rejoin.CatchingUp {
-		disk.FormerEnd = &wire.LogEnd{Term: target.Term, Index: target.Index} // By now it knows how much it can have lost.
-	}
 	answer := &wire.RejoinAnswer{
 		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: r.rejoin.FormerEnd(disk),
-		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed,
+		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed, Plan: r.plan(),
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since
 	// it cannot campaign, a target that only it had reached would block everyone.
@@ -176,8 +182,9 @@ func (r *replica) reportWaiting() *wire.Report {
 			report.WaitingFor = append(report.WaitingFor, m.Node)
 		}
 	}
-	// Without a leader, a damaged replica may be what the others wait for.
-	stuck := r.rejoin.Phase() == rejoin.CatchingUp && r.meta.Damaged && r.leader == 0
+	// Without a leader, a damaged voter may be what the others wait for.
+	votes := membership.Find(r.rejoin.NewestGroup(r.facts()).Voting(), r.id) != nil
+	stuck := r.rejoin.Phase() == rejoin.CatchingUp && r.meta.Damaged && r.leader == 0 && votes
 	if len(report.WaitingFor) == 0 && r.rejoin.Phase() != rejoin.Recovering && !stuck {
 		return nil
 	}
@@ -233,6 +240,7 @@ func (r *replica) giveUp(lost func(*api.Member) bool) {
 		}
 	}
 	if len(fenced) > 0 {
+		r.meta.PlanAtGiveUp = plan
 		r.vectorChanged(before, fenced)
 	}
 }

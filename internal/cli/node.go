@@ -98,6 +98,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (0: the default)")
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (0: the default)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
+	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "how often a busy node commits the writes that have come in; longer costs less CPU, and makes writes wait more (default 2ms)")
 	f.DurationVar(&cfg.CheckInterval, "check-interval", 0, "how often each shard's replicas compare checksums of their state (default 24h)")
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")
 	f.IntVar(&cfg.HotReads, "hot-reads", 0, "queries a second at which other shards help to answer those of an index value (default 20000)")

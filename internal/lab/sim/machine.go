@@ -199,6 +199,7 @@ func (m *machine) start(run uint64) {
 		Postpone:           p.postpone,
 		Applying:           p.applying,
 		AbsentAfter:        m.absentAfter,
+		CommitInterval:     m.commitInterval,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
 		SnapshotChunkGap:   4 * time.Millisecond,
 		Checks:             m.checks,

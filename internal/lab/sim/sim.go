@@ -155,6 +155,8 @@ type settings struct {
 	awayAfter               time.Duration
 	// With a short wait, ordinary faults have voters demoted.
 	absentAfter time.Duration
+	// With a long interval, a few writes make a node commit in groups. It goes by the seed, so that it draws nothing.
+	commitInterval time.Duration
 	// A link that gets no answer for this long is given up.
 	giveUpAfter time.Duration
 	// How often, in percent, lookups are left for later in the turn, or for another.
@@ -212,6 +214,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
 		snapshotChunkBytes: oneOf(s, 256, 4<<10),
 		patchBytes:         []int{0, 1, 70}[seed%3],
+		commitInterval:     map[uint64]time.Duration{3: 100 * time.Millisecond}[seed%7],
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),

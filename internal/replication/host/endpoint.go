@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
@@ -124,17 +123,14 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 }
 
 // routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
-var routinePatience, normalPatience = replica.Trial("TRIAL_LAZY", 50*time.Millisecond), replica.Trial("TRIAL_WINDOW", 0)
+const routinePatience = 50 * time.Millisecond
 
 // patienceOf says how long an envelope may wait for others to share a packet with.
 func patienceOf(e *wire.Envelope) time.Duration {
-	switch {
-	case isUrgent(e) || e.GetHeartbeat() != nil:
-		return 0
-	case e.GetRequest().Priority() == wire.Routine:
+	if !isUrgent(e) && e.GetRequest().Priority() == wire.Routine {
 		return routinePatience
 	}
-	return normalPatience
+	return 0
 }
 
 func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {

@@ -86,7 +86,9 @@ type Config struct {
 	Silence time.Duration
 	// ShedAfter is how long work may wait for a lane before writes are refused.
 	ShedAfter time.Duration
-	Checks    consistency.Options
+	// CommitInterval is how often a busy node proposes the writes that have come in.
+	CommitInterval time.Duration
+	Checks         consistency.Options
 	// Memory, unless nil, is what clients' requests may hold.
 	Memory *quota.Pool
 	Log    *slog.Logger

@@ -44,7 +44,7 @@ func newWorker(h *Host) *worker {
 		Logs: h.cfg.Logs.NewWriter(), Engine: h.cfg.Engine, Open: h.cfg.Open, Cold: h.cfg.Cold, CutOff: h.cutOff.Load,
 		Log: h.cfg.Log, Counters: &h.counters, Terms: &h.terms, Fatal: h.cfg.Fatal,
 		ChunkBytes: cmp.Or(h.cfg.SnapshotChunkBytes, 256<<10), ChunkGap: h.cfg.SnapshotChunkGap,
-		Applying: h.cfg.Applying, Checks: h.cfg.Checks, AbsentAfter: h.cfg.AbsentAfter,
+		Applying: h.cfg.Applying, Checks: h.cfg.Checks, AbsentAfter: h.cfg.AbsentAfter, CommitInterval: h.cfg.CommitInterval,
 		AcceptLoss: h.cfg.AcceptLoss, LogsMissing: h.logsMayBeMissing(),
 	})
 	w.serve, w.other = w.replicas.Serve, w.replicas.Receive

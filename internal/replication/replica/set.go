@@ -85,6 +85,8 @@ type Site struct {
 	ClusterTime func() time.Time
 	// AbsentAfter is how long a voter may be down before it is demoted, or 0 for the default.
 	AbsentAfter time.Duration
+	// CommitInterval is how often a busy node proposes, or 0 for the default.
+	CommitInterval time.Duration
 	// ChunkBytes is the size of a snapshot's pieces, and ChunkGap the least time between two.
 	ChunkBytes int
 	ChunkGap   time.Duration
@@ -128,7 +130,7 @@ type Set struct {
 	scratch       outgoing
 	lent          lent
 	summaries     summaries
-	gathering
+	groupCommit
 }
 
 // NewSet makes an empty set.
@@ -295,7 +297,7 @@ func (s *Set) Tick() {
 		s.Lane.Yield()
 	}
 	s.tickSummaries()
-	s.tickGathering()
+	s.tickGroupCommit()
 }
 
 // Reports returns the replicas' reports, and how many replicas there are.

@@ -46,7 +46,7 @@ type term struct {
 	batches         [][]byte
 	spare           []byte
 	entriesInFlight int
-	gathering       bool // they wait for the node's next group
+	inGroup         bool // they wait for the node's next group
 	// One for each command that is not yet applied, in order.
 	results []func(any)
 
@@ -120,7 +120,7 @@ func (t *term) Propose(command []byte, done func(any)) {
 	t.batches[last] = protowire.AppendBytes(t.batches[last], command)
 	t.results = append(t.results, done)
 	t.load.count++
-	t.r.set.gather(t)
+	t.r.set.joinGroup(t)
 }
 
 func (t *term) Background(job func(finish func())) {
@@ -156,7 +156,7 @@ func (t *term) ReadAside(read func(kv.Reader), done func()) {
 }
 
 func (t *term) flush() {
-	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight && !t.gathering || len(t.batches) > 1) {
+	for len(t.batches) > 0 && (t.entriesInFlight < maxEntriesInFlight && !t.inGroup || len(t.batches) > 1) {
 		if err := t.r.propose(t.batches[0]); err != nil {
 			return // A hand-over is under way. If it fails, a later flush goes on.
 		}

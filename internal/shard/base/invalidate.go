@@ -1,7 +1,6 @@
 package base
 
 import (
-	"os"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -19,8 +18,6 @@ import (
 // index shard first has it. A write that changes two cannot do this, for one might show it while the other did not.
 //
 // model/invalidate.pml checks this, and journal/invalidation.md compares it with marking first.
-
-var marksFirst, eagerPush = os.Getenv("TRIAL_MARK_FIRST") != "", os.Getenv("TRIAL_LAZY_REMOVALS") == ""
 
 // hidden is a committed change whose invalidation is under way.
 type hidden struct {

@@ -193,7 +193,7 @@ func (l *leader) evaluate(w *write) *api.Error {
 		}
 	}
 	l.chooseRows(c, old, unpatched)
-	if !l.options.MarkFirst && !marksFirst {
+	if !l.options.MarkFirst {
 		w.preferInvalidation()
 	}
 	return nil
@@ -320,7 +320,7 @@ func (l *leader) decided(w *write, result any) {
 		l.push(c.Mutations, len(w.leaves) > 0)
 		w.req.Fail(c.Refusal)
 	default:
-		l.push(c.Mutations, len(w.leaves) > 0 && eagerPush)
+		l.push(c.Mutations, len(w.leaves) > 0)
 		if leave := w.invalidation.mutation; leave != nil && c.Refusal == nil {
 			leave.Version, leave.Attempt = l.state.Lsn, w.commit.Attempt
 			result := l.resultOf(c).CloneVT()

@@ -164,7 +164,7 @@ func (p *Loop) drive(ctx context.Context, sockets Sockets) {
 		}
 		held := sockets.Flush()
 
-		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles && naps {
+		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles {
 			if left := start + cycle - now; left > 0 {
 				nap(left)
 			}

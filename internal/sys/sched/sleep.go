@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -13,8 +12,6 @@ import (
 
 // shortSleep is the longest wait in the kernel. It is used while sleeps average under half of that.
 const shortSleep = 4 * time.Millisecond
-
-var naps, parks = os.Getenv("TRIAL_NO_NAP") == "", os.Getenv("TRIAL_PARK") != ""
 
 // The states of the loop.
 const (
@@ -47,7 +44,7 @@ func (p *Loop) rouse() {
 // sleep returns once there may be work, and at once if the loop has been roused in this cycle.
 func (p *Loop) sleep(timeout time.Duration, alarm *time.Timer) {
 	start := p.clock.Now()
-	switch short := p.usualSleep < shortSleep/2 && !parks; {
+	switch short := p.usualSleep < shortSleep/2; {
 	case short && p.state.CompareAndSwap(awake, awaiting):
 		p.sockets.Await(min(timeout, shortSleep))
 	case !short && p.state.CompareAndSwap(awake, parked):

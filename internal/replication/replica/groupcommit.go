@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+)
+
+// A node leads so many shards that each seldom has two writes to batch. But every entry on its own costs two
+// frames, two acknowledgements and three syncs. So a busy node proposes for all its shards together, at fixed
+// times, and they share those: this is group commit. A write then waits once, for half of the interval on average.
+// journal/packets.md compares it with holding frames on the links.
+
+// DefaultCommitInterval is how often a busy node proposes.
+const DefaultCommitInterval = 2 * time.Millisecond
+
+// A node is busy if an interval would hold this many commands. A lone client that waits for each write never makes it so.
+const busyCommands = 2
+
+// groupCommit is a lane's part in that.
+type groupCommit struct {
+	busy bool
+	// group is the leaders whose commands wait for the timer, which is set while there are any.
+	group []*term
+	// counted is how many commands the node had applied, at countedAt.
+	counted   uint64
+	countedAt time.Duration
+}
+
+func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, DefaultCommitInterval) }
+
+func (s *Set) tickGroupCommit() {
+	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
+	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
+	s.counted, s.countedAt = commands, now
+}
+
+// joinGroup has a leader's commands proposed at the end of this turn, or with the node's next group.
+func (s *Set) joinGroup(t *term) {
+	switch {
+	case t.inGroup:
+	case !s.busy:
+		t.r.touch()
+	default:
+		if interval := s.commitInterval(); len(s.group) == 0 {
+			s.Lane.After(interval-s.Lane.Now()%interval, s.releaseGroup) // All lanes go by one clock.
+		}
+		t.inGroup = true
+		s.group = append(s.group, t)
+	}
+}
+
+func (s *Set) releaseGroup() {
+	for _, t := range s.group {
+		t.inGroup = false
+		t.r.touch()
+	}
+	clear(s.group)
+	s.group = s.group[:0]
+}

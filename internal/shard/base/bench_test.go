@@ -4,6 +4,7 @@ package base
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"syscall"
@@ -83,6 +84,7 @@ func BenchmarkWrite(b *testing.B) {
 			perWrite(float64(s.stored)/benchReplicas, "engine-B/op")
 			perWrite(float64(engine.Stats().WrittenBytes-before.WrittenBytes)/benchReplicas, "disk-B/op")
 			b.ReportMetric(float64(s.liveBytes())/1e6, "live-MB")
+			s.reportReads(cmp.Or(m.records, b.N))
 			_ = engine.Close()
 		})
 	}
@@ -207,4 +209,18 @@ func (s *benchShard) liveBytes() (n int) {
 		return true
 	})
 	return n
+}
+
+// reportReads says what the writes have left for a scan, and for a read that misses the leader's cache.
+func (s *benchShard) reportReads(records int) {
+	const reads = 20_000
+	m, start := s.machines[0].(*machine), cpuTime()
+	m.scanRecords(nil, func([]byte, *wire.Stored) bool { return true })
+	s.b.ReportMetric(float64(cpuTime()-start)/float64(records), "scan-ns/record")
+	start = cpuTime()
+	for range reads {
+		key, _ := schema.Key(m.table, record.Doc(nil).With("id", record.Int(s.rng.Int64N(int64(records)))))
+		m.readUncached(key)
+	}
+	s.b.ReportMetric(float64(cpuTime()-start)/reads, "read-ns")
 }

@@ -129,7 +129,7 @@ func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.S
 	m.recordReader().scan(from, nil, visit)
 }
 
-// recordReader reads records without the machine, and so on any goroutine.
+// recordReader reads records without the machine, and so on any goroutine. Its space must not change meanwhile, for a patch fits only one row.
 type recordReader struct {
 	space   kv.Reader
 	patched bool // some record may have a patch
@@ -144,10 +144,45 @@ func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *w
 	if before != nil {
 		end = append([]byte{recordPrefix}, before...)
 	}
+	patches := patchCursor{space: r.space, atEnd: !r.patched}
 	r.space.Scan(append([]byte{recordPrefix}, from...), end, false, func(key, value []byte) bool {
-		r.decode(&stored, key[1:], value)
+		stored = wire.Stored{}
+		if wire.MustReread(&stored, value); stored.Patchable {
+			applyPatch(&stored, patches.find(key[1:]))
+		}
 		return visit(key[1:], &stored)
 	})
+}
+
+// readAheadBytes is about how much of the patches a scan reads at a time.
+const readAheadBytes = 8 << 10
+
+// patchCursor follows a scan of the records through their patches, which is far cheaper than a read for each.
+type patchCursor struct {
+	space kv.Reader
+	ahead []patchRow
+	atEnd bool
+}
+
+type patchRow struct{ key, value []byte }
+
+// find takes rising keys, and returns the row of each one's patch, or nil.
+func (c *patchCursor) find(key []byte) []byte {
+	for len(c.ahead) > 0 && bytes.Compare(c.ahead[0].key, key) < 0 {
+		c.ahead = c.ahead[1:]
+	}
+	if len(c.ahead) == 0 && !c.atEnd {
+		read := 0
+		c.space.Scan(append([]byte{patchPrefix}, key...), []byte{patchPrefix + 1}, false, func(key, value []byte) bool {
+			c.ahead, read = append(c.ahead, patchRow{bytes.Clone(key[1:]), bytes.Clone(value)}), read+len(key)+len(value)
+			return read < readAheadBytes
+		})
+		c.atEnd = read < readAheadBytes
+	}
+	if len(c.ahead) > 0 && bytes.Equal(c.ahead[0].key, key) {
+		return c.ahead[0].value
+	}
+	return nil
 }
 
 // decode makes a record of a row that a scan has found.

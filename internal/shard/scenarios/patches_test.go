@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,23 @@ func TestARetryGetsTheVeryRecordOfItsUpdateWhateverWasWrittenSince(t *testing.T)
 			s.expect(s.home("ann").Stored('u')+s.home("ann").Stored('p') == 0, "undo records or patches are left")
 		})
 	}
+}
+
+func TestAScanFindsEachOfManyPatches(t *testing.T) {
+	s := begin(t)
+	ids, want := s.neighbours("ann", 200), map[string]bool{}
+	for n, id := range ids {
+		put := putOf(id, `"filler":%q`, strings.Repeat("x", n%5*1000))
+		s.write(id, put).succeeds()
+		var set record.Doc
+		if n%3 > 0 {
+			set = doc(`"note":%q`, strings.Repeat("y", 200+n))
+			s.write(id, &api.WriteRequest{Op: api.WriteRequest_UPDATE, Key: keyOf(id), Fields: set}).succeeds()
+		}
+		want[string(record.Update(put.Fields, set, nil))] = true
+	}
+	page := s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{Limit: 1000}}}).succeeds().reply.GetScan()
+	s.expect(len(page.Records) == len(ids) && !slices.ContainsFunc(page.Records, func(r []byte) bool { return !want[string(r)] }), "the scan has other records")
 }
 
 func TestASmallUpdateToALargeRecordLogsLittle(t *testing.T) {

@@ -29,6 +29,7 @@ machines, and each file says how far to trust its own.
 - [full-disks](full-disks.md): refuse writes while there is still room to delete, and give a drop's space back.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.
+- [write-cost](write-cost.md): patches for large records, undo records instead of a second copy, and indexes that a write leaves alone.
 - [restart-rule](restart-rule.md): how a replica that may have forgotten gets back in, and how its earlier selves are kept out.
 - [absent-voters](absent-voters.md): a voter that is long absent is demoted, so that another can reboot; and where only an operator can help.
 - [access](access.md): revocation lists that pass between nodes, what a key may see, and an audit log on each node.
@@ -61,7 +62,7 @@ machines, and each file says how far to trust its own.
 - [unfinished-indexes](unfinished-indexes.md): an index's own shard says that it is not ready, and the catalog is left alone.
 - [http-cost](http-cost.md): what a call by HTTP costs more than one by the Go client, and why.
 - [scale](scale.md): hundreds of processes, and hundreds of machines.
-- [late-tries](late-tries.md): tombstones and timestamped ids, so that no try takes effect twice however late it is.
+- [late-tries](late-tries.md): ids that carry a time, so that no try takes effect twice however late it is.
 - [timelines](timelines.md): how an index notices that it and its table were restored to different moments.
 - [forgetful-indexes](forgetful-indexes.md): what a unique index may say after reboots, or when only its last copy is left.
 - [data-formats](data-formats.md): stopping on the unknown, and one format for the cluster.

@@ -17,7 +17,7 @@ Then the remaining engine calls, one by one:
 
 | Call | What we did | What it costs elsewhere |
 |---|---|---|
-| Looking up the request id | Each epoch remembers its greatest id. Our clients' ids rise with time, so a new one is usually known to be new. | Nothing. Other ids are looked up as before. |
+| Looking up the request id | Each epoch remembers its greatest id. Our clients' ids rise with time, so a new one is usually known to be new. | Ids that arrived out of order still took a read; see [write-cost](write-cost.md). |
 | Reading a record that is being created | Each shard remembers its greatest key, in the same way. | Random keys gain nothing. |
 | The change, with both records | It is stored as its effects, about a quarter of the bytes, and not at all if it has none. | The log cannot feed a build that started later, which the design does not ask of it. A general change feed would need more. |
 | One key for each change | The changes between two saves are one key. | A fetch that starts inside a run decodes all of it. |

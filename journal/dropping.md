@@ -51,18 +51,14 @@ A try names its table by name. We first let results go with their table, so a wr
 | Option | |
 |---|---|
 | The table's id in each try | The Go client does that within a call. A caller by HTTP whose reply was lost has no id to give. |
-| Refuse ids that are older than the table | Leans on the callers' clocks, and does nothing for ids of their own. |
+| Refuse ids that are older than the table | Leans on the callers' clocks: one that is ahead gets through. |
 | Keep the old shards, and ask them | The new table would depend on shards that were dropped to be rid of them. |
 | Hand over all results | Ten minutes of a busy table are millions. |
-| **Hand over a digest** | Chosen. Each base shard reports one with its fence, the catalog keeps their union, and the next table's first definition carries it. |
+| Hand over a digest | Built first, and removed in d2c82d3. It listed 4,096 ids of each kind for the last 4,096 drops, and was wrong beyond either. |
+| **Hand over the latest time in any id** | Chosen, once [every id had a time](late-tries.md). Each base shard reports it with its fence. |
 
-The digest lists the newest 4,096 timestamps and joins older ones into spans, so it covers every timestamped id. Spans alone would have refused the new writes of any client whose clock is a little slow.
-It also lists 4,096 hashes of callers' own ids. If there were more, every retry under such an id that finds no result is `outcome_unknown`, for as long as the old table would have kept its results.
-Ids that were retried are in a second set of the same form, and for those first tries are refused as well. A table whose name is new pays one comparison with nil for each write. Another pays a binary search, and for an id of the caller's own a hash.
-
-Two things remain, and both come from bounding the digest: no summary of fixed size tells arbitrary old ids from new ones, and refusing every first try would make the new table useless.
-If more than 4,096 ids without a timestamp were ever retried under one name, the first try of an unlisted one, held up across both the drop and the creation, is taken for a new write.
-And a name's digest goes after 4,096 later drops. Besides, a shard that was given up reports nothing, so retries of its writes are refused and its late first tries are not.
+The catalog keeps 65,536 such times, by the hash of the name, so it forgets none. A caller whose clock is a little ahead would make the new table refuse
+everybody's ids for a while, so the creation waits until that time has come. A shard that was given up reports nothing, and is taken to have had the latest id that it could.
 
 ## What is left
 

@@ -16,21 +16,34 @@ There are three ways to be late, and at first we saw only one.
 | A fence in each try: a shard position that the caller knew | Covers all three, but a plain HTTP request has none, and a node would stamp it only on waking. It also costs a round trip for each shard that a client has not used lately. |
 | Keep every result for ever | Some 50 bytes for every write, also those to records that are long gone. |
 | Tombstones pressed into a filter of fixed size | It fills, and then refuses every new id. No bounded summary tells arbitrary old ids from new ones. |
-| **A tombstone for each result that a retry is given** | Covers 1 for any id. It covers 2 if the client insists on a retry's answer, which ours now does for a caller's own id. A write that is not retried pays nothing. |
+| A tombstone for each result that a retry is given | Covers 1 for any id. It covers 2 if the client insists on a retry's answer, which ours then did for a caller's own id. A write that is not retried pays nothing. |
 | **Ids that carry a time, and a record of which times have expired** | Covers 2 and 3, and lets tombstones be dropped. Our clients' ids already began with the time. |
 
-We built the last two. The time in an id only names it: the shard refuses a retry that it has no result for if it has ever expired an id of that
-time, whatever the time really was. So a wrong clock cannot cause a second write. It can cause `outcome_unknown`, to the retries
-of a client that is more than ten minutes behind others. First tries are refused only once half a million later tombstones have pushed out those of their time.
+We first built the last two (0233195). That left a caller's own id unsafe after ten minutes, kept its tombstone for good, and took a digest to carry ids across a drop.
+
+## Only ids with a time
+
+Now every id is a UUID of version 7, and one rule replaces the tombstones: a shard refuses any try, first or not, that has no result and whose time it has ever expired.
+The change (d2c82d3) took out 1,062 lines and put in 703, tests and documents included. The price is that a caller whose clock is ten minutes slow is refused, where before only its retries were.
+
+**Ids from the future** are the hard part. One that expires before its time has come gets the ids of right clocks refused later.
+
+| Option | |
+|---|---|
+| Keep such a result until its time has come | Unbounded, for a clock that says 2099. With a bound they are tombstones again, and must be handed on at a drop. |
+| Refuse what is ahead of the leader's clock | One node whose clock is slow then refuses every write. The simulation sets clocks back by up to a day. |
+| Refuse what is ahead of the latest of the nodes' clocks | One fast node lets in the ids that its own gateway draws. |
+| **Refuse what is ahead of the median of the nodes' clocks** | The heartbeats carry it. A node uses its own clock while that is within 5 s. |
+
+If most nodes' clocks are over 15 s slow, callers' own ids are refused, and the error names both times. Our clients draw theirs again by the time in the error, so they are not affected.
 
 **Wrong guesses.**
-- One high-water mark of expired timestamps. A single id from a clock a day ahead would have made every client's retries unknown for a day.
-  So the shard keeps up to 16 spans, and an id from well ahead of the leader's clock gets a tombstone instead.
-- That a first byte of 0xFF marks our ids. One random binary UUID in 256 has it, so they also end in three fixed bytes.
-- That refusing a reused id needs no log entry. If the refused write was a retry, its own first try may come after the other's result has expired.
+- One high-water mark of expired times. A cluster whose clocks were once years ahead would refuse writes for years. So the shard keeps up to 16 spans.
+- That an id may be a minute ahead. A table's name is not free until the old table's last id has passed, and one schedule in 1,500 then had a change to the catalog unanswered after 45 s. It is 15 s.
+- That this is always less than the retention. With a retention of a second, an id that was 5 s ahead expired first and had others refused. Expiry now waits for it.
+- That a retry which lacks the table's key needs no log entry. Its first try may fit the table after the next drop.
 
-**What is left.** A caller's own id cannot be dated. So its tombstones stay as long as the table (`ledgerline_request_tombstones` counts them), and if no retry
-of it is answered within ten minutes, a later one is taken for a new write. The catalog remembers its last 4,096 changes by id, and has no tombstones.
+**What is left.** The catalog remembers its last 4,096 changes by id, and takes an older one for new. If the clocks of most nodes and of a caller were once far ahead together, a table that is dropped afterwards leaves its name unusable until that time.
 
 ## Telling writes apart
 
@@ -41,6 +54,7 @@ It is not proof against a caller who sets out to collide with its own writes.
 ## How we know
 
 Two schedules in five keep results for one or three seconds. In all of them clients hold first tries and retries up for as long as six, use one id for two writes, and draw ids by clocks that are up to an hour off.
-Four planted bugs each take one rule away: `reused-id-acknowledged`, `retry-leaves-no-tombstone`, `late-retry-not-refused` and `dropped-tombstone-forgotten`.
+Planted bugs each take one rule away: `reused-id-acknowledged`, `late-first-try-not-refused`, `late-retry-not-refused`, `own-clock-judges-ids`, and for drops `first-try-outlives-its-table`,
+`retry-outlives-its-table` and `name-free-too-soon`. The last took 509 schedules to catch, and the others under 60. A schedule also fails if an id is refused without such a reason.
 
-`chaos` reuses ids too, and holds some first tries back until its end. With `--node-flags=--request-retention=30s`, one minute on four nodes found 150 violations in a build without tombstones, and none with them.
+`chaos` reuses ids too, and holds some first tries back until its end. With `--node-flags=--request-retention=30s`, one minute on four nodes found 150 violations in a build without any of this, and 90 s now find none.

@@ -72,6 +72,9 @@ That costs seven bytes in each fetch, and one more round trip for the marks that
 its leases and none of its successor's marks. A source that is revived so would likewise know nothing of its successor's leases. So any leader now steps down once two replicas have begun new incarnations
 with no round confirmed in between. Reboots that come one at a time cost no election.
 
+**The other way round,** a source that is set back uses LSNs again, and an index leader that has the lost changes keeps its lease until its next fetch. It took a new close's invalidation for
+one whose change it had, and placed no mark. That was found by reading, and a scenario showed it. An invalidation now names its timeline too (`forgetChanges`).
+
 **What needed nothing.** An invalidation follows its commit, so any lease that a restored shard gets comes with the change. A refresh is sent only after a direct fetch of the same term,
 and an aggregator keeps nothing. These were argued, and the schedules below run with both.
 
@@ -80,6 +83,7 @@ The reused term went uncaught through three drafts of them. A restored replica f
 
 | Planted bug | First seed that caught it |
 |---|--:|
-| `restored-index-forgets-spread` | 9 |
-| `restored-index-reuses-term` | 24 |
+| `restored-index-forgets-spread` | 60 |
+| `restored-index-reuses-term` | 30 |
 | `leader-outlives-forgotten-term` | 9 |
+| `invalidation-of-lost-timeline` | 89 |

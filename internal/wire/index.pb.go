@@ -780,7 +780,9 @@ type Intent struct {
 	// It is a leave mark, and not a claim.
 	Mark bool `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Set if the mark follows its commit, whose LSN this is.
-	Committed     api.LSN `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed api.LSN `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
+	// That of `committed`.
+	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +848,13 @@ func (x *Intent) GetMark() bool {
 func (x *Intent) GetCommitted() api.LSN {
 	if x != nil {
 		return x.Committed
+	}
+	return 0
+}
+
+func (x *Intent) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
 	}
 	return 0
 }
@@ -1403,13 +1412,14 @@ const file_internal_wire_index_proto_rawDesc = "" +
 	"\bdiverged\x18\n" +
 	" \x01(\bR\bdiverged\x12\x18\n" +
 	"\ascanned\x18\v \x01(\bR\ascanned\x12\x16\n" +
-	"\x06prompt\x18\f \x01(\bR\x06prompt\"\xa6\x01\n" +
+	"\x06prompt\x18\f \x01(\bR\x06prompt\"\xc2\x01\n" +
 	"\x06Intent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x02 \x01(\rR\brecordAt\x122\n" +
 	"\aattempt\x18\x03 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x12\n" +
 	"\x04mark\x18\x04 \x01(\bR\x04mark\x12%\n" +
-	"\tcommitted\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\tcommitted\"\x9e\x01\n" +
+	"\tcommitted\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\tcommitted\x12\x1a\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x9e\x01\n" +
 	"\x05Chunk\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x19\n" +

@@ -258,6 +258,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Attempt = m.Attempt.CloneVT()
 	r.Mark = m.Mark
 	r.Committed = m.Committed
+	r.Timeline = m.Timeline
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -840,6 +841,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if this.Committed != that.Committed {
+		return false
+	}
+	if this.Timeline != that.Timeline {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1781,6 +1785,12 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.Committed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committed))
 		i--
@@ -2572,6 +2582,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.Committed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Committed))
+	}
+	if m.Timeline != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4444,6 +4457,16 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

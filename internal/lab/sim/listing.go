@@ -11,7 +11,7 @@ import (
 )
 
 // listing checks pages where writes may be lost, so that the checker cannot. It opens orders for a merchant of its own,
-// and closes every other one for good. So until the next loss, an order that has been read as closed is in no
+// and closes some for good, at once or after the loss. So until the next loss, an order that has been read as closed is in no
 // page, and one that is to stay open and has been read is in every page whose lag does not excuse it.
 type listing struct {
 	*contest
@@ -46,7 +46,9 @@ func (l *listing) spread() {
 
 func listed(order int) fields { return fields{"id": int64(contestIDs + order)} }
 
-func staysOpen(order int) bool { return order%2 == 0 }
+func staysOpen(order int) bool { return order%3 == 0 }
+
+func closesAtOnce(order int) bool { return order%3 == 1 }
 
 func (l *listing) step() {
 	if l.stopped {
@@ -56,24 +58,36 @@ func (l *listing) step() {
 		l.add(l.orders)
 		l.orders++
 	} else {
-		l.check(l.rand.IntN(l.orders))
+		order := l.rand.IntN(l.orders)
+		if l.check(order); !staysOpen(order) {
+			l.close(order)
+		}
 	}
 	l.after(between(l.schedule, 0, 150*time.Millisecond), l.step)
 }
 
-// add gives each order a customer, so that its close may change two indexes, and then marks first.
+// add gives some orders a customer, so that their closes may change two indexes, and then mark first.
 func (l *listing) add(order int) {
-	write := func(op api.WriteRequest_Op, set fields, then func()) {
-		l.running++
-		l.by.write(l.newWrite(op, orders, listed(order), set), func(reply *api.WriteReply) {
-			if l.running--; reply != nil {
-				then()
-			}
-		})
+	record := fields{"merchant": l.match["merchant"], "created": int64(order), "status": "open"}
+	if closesAtOnce(order) {
+		record["customer"] = l.match["merchant"]
 	}
-	write(api.WriteRequest_PUT, fields{"merchant": l.match["merchant"], "customer": l.match["merchant"], "created": int64(order), "status": "open"}, func() {
-		if !staysOpen(order) {
-			write(api.WriteRequest_UPDATE, fields{"status": "closed"}, func() { l.check(order) })
+	l.write(api.WriteRequest_PUT, order, record, func() {
+		if closesAtOnce(order) {
+			l.close(order)
+		}
+	})
+}
+
+func (l *listing) close(order int) {
+	l.write(api.WriteRequest_UPDATE, order, fields{"status": "closed"}, func() { l.check(order) })
+}
+
+func (l *listing) write(op api.WriteRequest_Op, order int, set fields, then func()) {
+	l.running++
+	l.by.write(l.newWrite(op, orders, listed(order), set), func(reply *api.WriteReply) {
+		if l.running--; reply != nil {
+			then()
 		}
 	})
 }

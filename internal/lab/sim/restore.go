@@ -32,7 +32,7 @@ func (w *world) maybeDisaster(load *workload) {
 	case n >= 30 && n < 45:
 		strike = w.forgetSpread
 	case n >= 45 && len(w.machines) > 4:
-		strike = w.forgetMarks
+		strike = oneOf(w.schedule, w.forgetMarks, w.forgetChanges)
 	}
 	if strike == nil {
 		return
@@ -107,7 +107,8 @@ func (w *world) forgetSpread(c *contest) {
 	}
 	t := w.truths[l.shard]
 	behind := t.leader().machine
-	w.restoreAllBut(behind, l, func() {
+	l.step()
+	w.restoreAllBut(behind, c, l.shard, 0, func() {
 		w.wait(5*time.Second, func() bool { return t.leader().machine != behind })
 		l.spread()
 	})
@@ -118,39 +119,69 @@ func (w *world) forgetSpread(c *contest) {
 func (w *world) forgetMarks(c *contest) {
 	for merchant := merchants; merchant < merchants+8; merchant++ {
 		l := c.newListing(merchant)
-		if l == nil || w.truths[l.shard].leader() == nil {
+		if l == nil {
 			return
 		}
-		leader, holders := w.truths[l.shard].leader().machine, w.holders(l.shard)
-		for _, behind := range holders {
-			restored := func(m *machine) bool { return m != behind && slices.Contains(holders, m) }
-			spared := func(r *api.Range) bool { return !slices.ContainsFunc(w.holders(r.Shard), restored) }
-			if slices.ContainsFunc(w.view.TableNamed(orders).Ranges, spared) {
-				w.restoreAllBut(behind, l, func() {
-					leader.crash(false)
-					leader.boot()
-				})
+		for _, r := range w.view.TableNamed(orders).Ranges {
+			if behind := w.sparing(l.shard, r.Shard); behind != nil {
+				l.step()
+				w.restoreAllBut(behind, c, l.shard, 0, func() { w.restartLeader(l.shard) })
 				return
 			}
 		}
 	}
 }
 
-// restoreAllBut keeps one replica of a listing's shard from hearing of something, and then sets the others' machines back to before it.
-func (w *world) restoreAllBut(behind *machine, l *listing, happen func()) {
+// forgetChanges sets back a source of open orders, while an index leader that has its lost changes goes on under its lease.
+func (w *world) forgetChanges(c *contest) {
+	for merchant := merchants; merchant < merchants+8; merchant++ {
+		l := c.newListing(merchant)
+		if l == nil {
+			return
+		}
+		for _, r := range w.view.TableNamed(orders).Ranges {
+			if behind := w.sparing(r.Shard, l.shard); behind != nil {
+				l.step()
+				w.sleep(time.Second)
+				w.restoreAllBut(behind, c, r.Shard, wire.SourceLeaseTime, func() { w.restartLeader(r.Shard) })
+				return
+			}
+		}
+	}
+}
+
+// sparing returns a machine of one shard whose fellows there hold nothing of another, or nil.
+func (w *world) sparing(shard, other api.ShardID) *machine {
+	holders, others := w.holders(shard), w.holders(other)
+	for _, m := range holders {
+		if !slices.ContainsFunc(holders, func(fellow *machine) bool { return fellow != m && slices.Contains(others, fellow) }) {
+			return m
+		}
+	}
+	return nil
+}
+
+func (w *world) restartLeader(shard api.ShardID) {
+	if leader := w.truths[shard].leader(); leader != nil {
+		leader.machine.crash(false)
+		leader.machine.boot()
+	}
+}
+
+// restoreAllBut keeps one replica of a shard from hearing of something, and then sets the others' machines back to before it.
+func (w *world) restoreAllBut(behind *machine, c *contest, shard api.ShardID, fetchesHeld time.Duration, happen func()) {
 	version, backups := w.view.Version, map[*machine]*disk{}
-	for _, m := range w.holders(l.shard) {
+	for _, m := range w.holders(shard) {
 		if m != behind {
 			backups[m] = m.copyDisk()
 		}
 	}
-	behind.parted = l.shard
+	behind.parted = shard
 	defer func() { behind.parted, w.losingPushes = 0, false }()
-	l.step()
 	happen()
 	w.sleep(1500 * time.Millisecond)
 	w.losingPushes = true
-	w.setAllBack(l.contest, backups, version, 0)
+	w.setAllBack(c, backups, version, fetchesHeld)
 }
 
 // restoreIndexShard sets back only the machines of one shard of emails. Writes on the others may hold claims that it forgets.

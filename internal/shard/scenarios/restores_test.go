@@ -240,3 +240,15 @@ func TestARestoredIndexShardGetsLeasesThoughItsTermHasGoneBack(t *testing.T) {
 	s.Run(time.Second)
 	s.expect(orders.checks("ann", "bob") == 0, "rows are checked on read")
 }
+
+func TestALostChangeDoesNotPassForALaterCloseWithItsLSN(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	restore := s.home("ann").BackUp()
+	s.put(s.neighbours("ann", 1)[0], `"merchant":2,"open":true,"at":0`).succeeds()
+	s.Run(tick)
+
+	s.Hold(changes) // The index has yet to find out that it is ahead.
+	restore()
+	s.closeOrder("ann").succeeds()
+	orders.list().shows("bob")
+}

@@ -19,8 +19,9 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 	if req.Answered() {
 		return
 	}
-	switch {
-	case mark.Committed != 0 && mark.Committed <= in.sources[source].visible: // Its change has done the job.
+	switch s := in.sources[source]; {
+	case mark.Committed != 0 && mark.Committed <= s.visible && mark.Timeline == s.timeline:
+		// Its change has done the job. In another timeline that LSN may be of a change that a restore has lost.
 	case in.marks.Count() >= state.MaxIntents:
 		req.Fail(in.state.TooManyIntents(in.term.Rand()))
 		return

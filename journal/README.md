@@ -11,7 +11,7 @@ machines, and each file says how far to trust its own.
 - [follower-pages](follower-pages.md): the parts of an index shard; pages on followers, and why they were deleted.
 - [hot-values](hot-values.md): spreading, sharing a page, and relays instead of reads from followers.
 - [overload](overload.md): an allowance for each lane, back-pressure, and long outages.
-- [backfill](backfill.md): the index shards pace a build, and its chunks must not come in bursts.
+- [backfill](backfill.md): open requests pace a build, its chunks must not come in bursts, and builds share a scan.
 - [unindexable-records](unindexable-records.md): a record that an index cannot hold fails its build.
 - [paths](paths.md): `profile.email` names a value however its record nests it.
 - [verifying-an-index](verifying-an-index.md): a difference is drift only if its record stood still.
@@ -26,6 +26,7 @@ machines, and each file says how far to trust its own.
 - [deleted-keys](deleted-keys.md): scans seek past the runs of deleted keys that a queue leaves.
 - [large-records](large-records.md): why values are not separated, and the block cache is small.
 - [larger-than-memory](larger-than-memory.md): reads off the lane, keeping to `--memory`, and rebuilding a large replica.
+- [rebuild](rebuild.md): a faster snapshot, which resumes by comparing digests.
 - [full-disks](full-disks.md): refuse writes while there is still room to delete, and give a drop's space back.
 - [churn](churn.md): what grows in a long run, and keeping compactions out of the tail.
 - [commit-path](commit-path.md): the leader decides, and replicas only write.

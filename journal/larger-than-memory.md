@@ -77,7 +77,7 @@ That only moved the bound: a replica still had to be copied before its leader's 
 The tail needs a bound, and the leader does not know its shard's size. So each byte of the snapshot that is sent earns room for two. A follower that runs out of room is
 taking data at under half the rate at which the shard is written, and could hardly keep up once it had joined. Its copy starts again, and the leader logs why. We did not slow the writes for it: one sick disk would then hold up a healthy majority.
 
-Reading the code showed two more ways to start again. A transfer ended whenever its node was silent for a moment, and it now has 10 s. And a leader handed back to the preferred node in the middle of one, and now waits. An election still starts it again.
+Reading the code showed two more ways to start again. A transfer ended whenever its node was silent for a moment, and it now has 10 s. And a leader handed back to the preferred node in the middle of one, and now waits. An election still started it again, until [snapshots could resume](rebuild.md).
 
 `TestARebuildOutlastsTheLog` copies 3 MB under steady writes, with a log of 24 KB. Before the change none of its four seeds finished in 45 simulated seconds.
 On real processes, with 3 nodes of two CPUs, the page cache not capped, and one run each:

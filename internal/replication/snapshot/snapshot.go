@@ -32,7 +32,7 @@ const (
 	maxQueueing = 25 * time.Millisecond
 	// Either side ends a transfer after this long without a word.
 	chunkTimeout = 10 * time.Second
-	// A shard that lacks a replica is more urgent than a build. So its disk work rests only once the lane's delay passes
+	// A shard that lacks a replica is more urgent than a build. So its disk work rests only once the lane's standing delay passes
 	// this, which is still below where writes are refused. It rests maxRest times as long as it works at most, for it must outrun the shard's writes.
 	tolerableDelay = time.Millisecond
 	maxRest        = 3
@@ -81,7 +81,7 @@ func (s *Site) startFirst(l *line) {
 		}
 	}
 	s.Lane.Offload(first.work, func() {
-		excess := min(float64(s.Lane.Delay()-tolerableDelay)/float64(tolerableDelay), maxRest)
+		excess := min(float64(s.Lane.StandingDelay()-tolerableDelay)/float64(tolerableDelay), maxRest)
 		rest := min(time.Duration(float64(s.Lane.Now()-began)*excess), chunkTimeout/100)
 		if first.done(); rest > 0 {
 			s.Lane.After(rest, next)

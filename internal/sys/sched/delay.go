@@ -15,8 +15,9 @@ type delays struct {
 	posts, probes mean
 	probing       bool
 	// standing is the least that a probe has waited, of those that are in the mean.
-	standing time.Duration
-	last     atomic.Int64
+	standing     time.Duration
+	last         atomic.Int64
+	lastStanding time.Duration
 }
 
 type mean struct{ sum, count time.Duration }
@@ -42,11 +43,14 @@ func (l *Lane) MeasureDelay() (average, standing time.Duration) {
 	probed := l.probes.count > 0
 	average = max(l.posts.take(), l.probes.take())
 	l.last.Store(int64(average))
-	if !probed {
-		return average, average
+	if l.lastStanding = l.standing; !probed {
+		l.lastStanding = average
 	}
-	return average, l.standing
+	return average, l.lastStanding
 }
+
+// StandingDelay returns the second result that MeasureDelay last did.
+func (l *Lane) StandingDelay() time.Duration { return l.lastStanding }
 
 func (l *Lane) probe() {
 	due := l.Now() + probeInterval

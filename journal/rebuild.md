@@ -1,0 +1,41 @@
+# A faster rebuild, which resumes
+
+**The problem.** A replica was copied at 34 MB/s, and an election threw away all that had come ([larger-than-memory](larger-than-memory.md)). With replicas in copysets a node's
+rebuild has only two senders, so the speed of one transfer is what counts. The goal is 150 MB/s.
+
+Unless said otherwise, figures are single runs with 3 nodes of three CPUs and one shard of orders, on a machine that others kept busy (load averages of 35 to 85 on 32 cores).
+
+## Speed
+
+One chunk was on its way at a time, at least 4 ms after the last, and every key and value was allocated on both sides. Now a chunk is one buffer, four are on their way, and the next are read meanwhile.
+
+| | Old (2f50177) | New |
+|---|--:|--:|
+| `bench large --orders 3000000 --order-shards 1 --rate 6000`, from the start of the empty node | 32 MB/s | 58 MB/s |
+| The same with 4 million, in a quieter minute | | 78 MB/s |
+| Only the seconds of copying, at 6,000 operations a second | | about 110 MB/s |
+| The same with no load, in three runs | | 180 to 250 MB/s |
+
+No write was refused in any of these. An empty node takes about 2 s to join, which weighs on so small a shard. A byte costs each side about the same: 6 to 7 s of CPU for 1.3 GB. On the sender most of that is Pebble reading blocks of 4 KB.
+
+- **What holds it back.** A lane reads for one transfer at a time, and writes for one, so many shards take one core for each lane. At first that work rested by the lane's open requests, as a [build](backfill.md) does. But a
+  single busy shard has dozens open with a core to spare. It now rests only once the lane's delay passes 1 ms, and never gets less than a quarter of the time.
+- **The window failed two tests of slow links.** The follower was now nearly fast enough, and so its leader's catch-up log outgrew the shard. And four chunks queued ahead of Raft's messages, where there had been one. So the window
+  falls to one when a chunk takes 25 ms longer than the quickest did.
+
+## Resuming
+
+| Option | Survives the sender's crash | |
+|---|---|---|
+| A deposed leader goes on sending | No | Not built. The new leader would also have to keep entries from before its term. |
+| All replicas pin a snapshot at one entry | Only while another has not restarted | Not built. Replicas agree in their checksums but not in their bytes, so halves from two of them make no state. It also needs a commit, which may itself wait for the snapshot. |
+| Keep the ranges at different entries, and replay the log for each | Yes | Not built. A command changes several ranges and the machine's counters at once. |
+| **Compare digests, and send the blocks that differ**, as rsync does | Yes | Chosen (3365d3b). The result is exactly the last sender's state, so there is no new rule of safety, and no log has to be kept. |
+
+The price is that both sides read again what was copied. We killed both senders with 585 MB of 1,281 copied, and no load. Copying went on between 3 and 4 s later, their restart and election included, and nothing was thrown away. So it spares the network and the
+disk's writes nearly in full, but only about half of the time. Blocks are 4 KB, since under random writes a whole chunk would nearly always differ.
+
+**A trap.** The blocks that differ are ingested over the old ones, with deletes for the keys that have gone. Pebble's readers pass over every delete in a table that was written for its lowest level, as ours were. The test of both
+engines found that; the simulation's engine could not have.
+
+**Not done.** A restart of the receiver still starts again. A part that nobody resumes stays on disk for ten minutes, unless the disk fills. The planted bugs `resumed-snapshot-not-compared` and `resumed-snapshot-keeps-deleted` are caught by seeds 30 and 23.

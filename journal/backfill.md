@@ -76,3 +76,51 @@ That left no slack, so a lane now rests 24 times as long as a chunk took, instea
   the count of scanned rows rose in every second, and the audit found nothing.
 - **The change log** stayed under 18 MB through 90 s of a build under load. Long runs without one kept 13 to 15.
 - **Memory** did not grow in those 90 s. But a scan reads through the engine's cache and fills it, so an idle build of 14 million rows took the three nodes from 4.3 to 12.3 GB, of the 16 that they were given.
+
+## By what is left over (fbd74b6)
+
+**The problem.** All of the above asks only whether there are clients. So 400 requests a second slowed a build sevenfold, and three builds read the table three times.
+
+| A measure of what is left | |
+|---|---|
+| The lane's busy time | Not built. Followers apply a build's entries in the same turns as everything else, so it would count against itself. It also misses a slow disk. |
+| The lane's delay | Not built. A timer on an idle or noisy machine is late too, and the old admission rule had gone wrong in just that way. |
+| **The requests that are open** | Chosen. By Little's law that is their rate times their wait, so it needs no knowledge of the machine, and it rises when the build itself gets in their way. |
+
+A lane runs three jobs while up to one request is open, one job at three, and one for a third of the time at nine. The entries in flight, and the share of time that an index shard gives its sources, follow the same number.
+That replaced three separate tests for "in use". A chunk is now read off the lane, and its entries travel sorted and packed, not as messages.
+
+Builds share a scan as the cooperative scans of column stores do: a newcomer joins at the cursor, and wraps round. We did not have the older build wait for the newer to catch up, since a stream of new builds would starve it.
+
+`bench backfill`, one run each. The first two columns are 3 nodes of three CPUs with 3 million rows, on a machine that others kept busy. The third is 9 nodes with 8 million rows, on 32 slow cores of their own.
+
+| | Old (2f50177) | New | New (3365d3b) |
+|---|--:|--:|--:|
+| Idle, rows a second | 302,000 | 385,000 | 666,000 |
+| Under 400 operations a second, of that | 13% | 98% | 125% |
+| Lookup and write p99 meanwhile, ms | 4.9, 17 | 11, 183 | 5.9, 80 |
+| Three at once, against one | 2.44 | 2.2 | 2.06 |
+| CPU for a row, with one build and with three, µs | 9.1, 25 | not recorded | 21, 55 |
+| Under 45,000 a second, rows a second | | | 123,000 |
+| Lookup p99 before and during that, ms | | | 11.9, 13.2 |
+
+45,000 a second was beyond that machine's capacity, and not half of it. The 125% is noise, or caches that the earlier builds had warmed.
+
+**The price.** The few clients of a cluster that builds at full speed wait longer than they did, their writes most of all.
+
+**Sharing the scan saves less than we thought.** Reading and making the entries is a ninth of a build's CPU. Three fifths go to the three replicas' memtables, flushes and compactions: each source's entries fall between those of all the others, so
+nearly every insert misses the CPU's cache.
+
+### Sorted tables
+
+`BenchmarkBuild` in `pebblekv` puts 4 million such entries into four spaces, and counts all CPU until the compactions end. One run.
+
+| | CPU for an entry | Bytes rewritten for an entry |
+|---|--:|--:|
+| Through the memtables, as now | 3.7 µs | 32 |
+| Sorted and ingested, 16,000 at a time | 2.7 µs | 67 |
+| 131,000 at a time | 1.35 µs | 14 |
+| All at once | 1.2 µs | 0 |
+
+So long runs would take about two fifths off a build, and short ones little. **This is not in the node.** A run is 10 MB for each replica that is applied and not yet in the engine. Until it is, the replica could not store its position, take a snapshot or be
+checked. And an ingested table is newer than everything under it, so each change that came meanwhile would have to be taken out of the run. It is the next thing to try for three builds at once.

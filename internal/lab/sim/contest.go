@@ -15,8 +15,6 @@ import (
 type contest struct {
 	*workload
 	emails int
-	// losses counts the instants at which writes may have been lost. Answers from either side of one are not compared.
-	losses int
 }
 
 // contestIDs is the first id of its accounts, beyond those of the workload.

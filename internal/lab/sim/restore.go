@@ -22,7 +22,7 @@ func (w *world) maybeDisaster(load *workload) {
 	switch n := w.rand.IntN(100); {
 	case len(w.processes()) < len(w.machines):
 	case n < 15 && len(w.machines) > 3: // With three machines, the latest backup has every shard.
-		strike = func(c *contest) { w.restore(c, w.othersThan(nil)) }
+		strike = func(*contest) { w.restore(w.othersThan(nil)) }
 	case n >= 15 && n < 25 && len(w.machines) > 4:
 		strike = w.restoreIndexShard
 	case n >= 25 && n < 30:
@@ -49,7 +49,7 @@ func (w *world) maybeDisaster(load *workload) {
 }
 
 // restore sets some machines back, each to a backup of its own.
-func (w *world) restore(c *contest, machines []*machine) {
+func (w *world) restore(machines []*machine) {
 	version := w.view.Version
 	backups := map[*machine]*disk{}
 	for i, m := range machines {
@@ -60,12 +60,12 @@ func (w *world) restore(c *contest, machines []*machine) {
 		backups[m] = m.copyDisk()
 	}
 	// New writes get the time to overtake the lost ones.
-	w.setAllBack(c, backups, version, w.upTo(8*time.Second))
+	w.setAllBack(backups, version, w.upTo(8*time.Second))
 }
 
 // setAllBack restores some backups together, unless the catalog has gone beyond their version.
 // Fetches are then held for a while, and some other machines may be down meanwhile.
-func (w *world) setAllBack(c *contest, backups map[*machine]*disk, version uint64, fetchesHeld time.Duration, absent ...*machine) {
+func (w *world) setAllBack(backups map[*machine]*disk, version uint64, fetchesHeld time.Duration, absent ...*machine) {
 	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
 	if len(machines) < len(w.machines) {
 		w.holdingGrants = true
@@ -85,7 +85,7 @@ func (w *world) setAllBack(c *contest, backups map[*machine]*disk, version uint6
 		m.crash(w.chance(50))
 		defer m.boot()
 	}
-	w.forgetTruths(c)
+	w.forgetTruths()
 	w.fetchesHeldUntil = w.now + fetchesHeld
 	for _, m := range w.machines {
 		if m.parted = 0; backups[m] != nil {
@@ -108,7 +108,7 @@ func (w *world) forgetSpread(c *contest) {
 	t := w.truths[l.shard]
 	behind := t.leader().machine
 	l.step()
-	w.restoreAllBut(behind, c, l.shard, 0, func() {
+	w.restoreAllBut(behind, l.shard, 0, func() {
 		w.wait(5*time.Second, func() bool { return t.leader().machine != behind })
 		l.spread()
 	})
@@ -125,7 +125,7 @@ func (w *world) forgetMarks(c *contest) {
 		for _, r := range w.view.TableNamed(orders).Ranges {
 			if behind := w.sparing(l.shard, r.Shard); behind != nil {
 				l.step()
-				w.restoreAllBut(behind, c, l.shard, 0, func() { w.restartLeader(l.shard) })
+				w.restoreAllBut(behind, l.shard, 0, func() { w.restartLeader(l.shard) })
 				return
 			}
 		}
@@ -143,7 +143,7 @@ func (w *world) forgetChanges(c *contest) {
 			if behind := w.sparing(r.Shard, l.shard); behind != nil {
 				l.step()
 				w.sleep(time.Second)
-				w.restoreAllBut(behind, c, r.Shard, wire.SourceLeaseTime, func() { w.restartLeader(r.Shard) })
+				w.restoreAllBut(behind, r.Shard, wire.SourceLeaseTime, func() { w.restartLeader(r.Shard) })
 				return
 			}
 		}
@@ -169,7 +169,7 @@ func (w *world) restartLeader(shard api.ShardID) {
 }
 
 // restoreAllBut keeps one replica of a shard from hearing of something, and then sets the others' machines back to before it.
-func (w *world) restoreAllBut(behind *machine, c *contest, shard api.ShardID, fetchesHeld time.Duration, happen func()) {
+func (w *world) restoreAllBut(behind *machine, shard api.ShardID, fetchesHeld time.Duration, happen func()) {
 	version, backups := w.view.Version, map[*machine]*disk{}
 	for _, m := range w.holders(shard) {
 		if m != behind {
@@ -181,13 +181,13 @@ func (w *world) restoreAllBut(behind *machine, c *contest, shard api.ShardID, fe
 	happen()
 	w.sleep(1500 * time.Millisecond)
 	w.losingPushes = true
-	w.setAllBack(c, backups, version, fetchesHeld)
+	w.setAllBack(backups, version, fetchesHeld)
 }
 
 // restoreIndexShard sets back only the machines of one shard of emails. Writes on the others may hold claims that it forgets.
 func (w *world) restoreIndexShard(c *contest) {
 	if s := c.anyShard(); s != nil {
-		w.restore(c, w.holders(s.Id))
+		w.restore(w.holders(s.Id))
 	}
 }
 
@@ -213,7 +213,7 @@ func (w *world) giveUpIndexShard(c *contest) {
 			lost.Replicas = append(lost.Replicas, m.Replica)
 		}
 	}
-	w.forgetTruths(c)
+	w.forgetTruths()
 	w.truths[s.Id].forked = true
 	w.fetchesHeldUntil = w.now + between(w.schedule, 0, 3*time.Second)
 	w.givingUp = true
@@ -226,7 +226,7 @@ func (w *world) giveUpIndexShard(c *contest) {
 
 // restoreTwoOfFive has three of a shard's five replicas go on alone. Two of those are then set back while the third is down.
 // That one has all that they forget, so this shard must lose nothing.
-func (w *world) restoreTwoOfFive(c *contest) {
+func (w *world) restoreTwoOfFive(*contest) {
 	s := oneOf(w.schedule, w.view.Shards()...)
 	t := w.truths[s.Id]
 	if len(s.Members) != api.MaxReplicas || s.Kind == api.Shard_CATALOG || t.leader() == nil {
@@ -245,7 +245,7 @@ func (w *world) restoreTwoOfFive(c *contest) {
 	w.sleep(time.Second / 2)
 	w.spared = s.Id
 	w.note("shard %d must lose nothing", s.Id)
-	w.setAllBack(c, backups, version, 0, absent)
+	w.setAllBack(backups, version, 0, absent)
 }
 
 // withoutParted takes from a frame what passes between a parted replica and its fellows.
@@ -259,8 +259,8 @@ func (m *machine) withoutParted(from *machine, data []byte) []byte {
 }
 
 // forgetTruths keeps only what is still so after a loss.
-func (w *world) forgetTruths(c *contest) {
-	c.losses++
+func (w *world) forgetTruths() {
+	w.losses++
 	for id, t := range w.truths {
 		if id == w.spared {
 			continue

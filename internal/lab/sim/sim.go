@@ -142,6 +142,8 @@ type world struct {
 	holdingGrants bool
 	// While losingPushes is set, index shards get only the changes that they fetch.
 	losingPushes bool
+	// losses counts the instants at which a disaster may have lost writes. Answers from either side of one are not compared.
+	losses int
 	// spared, unless 0, is a shard that must lose nothing in a disaster.
 	spared api.ShardID
 

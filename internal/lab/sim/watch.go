@@ -220,7 +220,12 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		reached, term, terms = t.reached, t.term, t.terms
 	}
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
+	losses := w.process.losses
 	return func(reply *wire.Reply) {
+		if w.process.losses != losses && to != w.process.spared { // Every copy of what was noted above may be gone.
+			reached, term = 0, 0
+			clear(spanReached)
+		}
 		if read := reply.GetRead(); read != nil {
 			w.process.stats.ReadsChecked++
 			if read.Lsn < reached {

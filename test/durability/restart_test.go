@@ -102,7 +102,7 @@ func TestWithOneNodeGoneTheOthersCanRestart(t *testing.T) {
 	l.write(30)
 }
 
-// The nodes that are left reboot, one on an old disk, and then all together, as pods do beside one that is pending.
+// The nodes that are left reboot, one on an old disk, then each in turn, as pods do beside one that is pending, and then all together.
 func TestMachinesRebootBesideALostZone(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " replicas"), func(t *testing.T) {
@@ -132,9 +132,21 @@ func TestMachinesRebootBesideALostZone(t *testing.T) {
 
 			for _, node := range left {
 				l.PowerOff(node)
+				l.restart(node)
+				l.write(30)
+				l.verify()
+			}
+
+			for _, node := range left {
+				l.PowerOff(node)
 			}
 			l.restart(left...)
-			l.write(30)
+			if nodes == 3 {
+				l.write(30)
+			} else if found := l.probe(longEnough); found > 0 {
+				// One of the lost still votes, and it may hold a write that two old disks have forgotten.
+				t.Fatalf("%d reads were answered from disks that nobody vouches for", found)
+			}
 
 			l.restart(lost...)
 			l.recovers(a)

@@ -87,7 +87,7 @@ That left no slack, so a lane now rests 24 times as long as a chunk took, instea
 | The lane's delay | Not built. A timer on an idle or noisy machine is late too, and the old admission rule had gone wrong in just that way. |
 | **The requests that are open** | Chosen. By Little's law that is their rate times their wait, so it needs no knowledge of the machine, and it rises when the build itself gets in their way. |
 
-A lane runs three jobs while up to one request is open, one job at three, and one for a third of the time at nine. The entries in flight, and the share of time that an index shard gives its sources, follow the same number.
+A lane runs a job all the time while up to three requests are open, and for a third of the time at nine. The entries in flight, and the share of time that an index shard gives its sources, follow the same number.
 That replaced three separate tests for "in use". A chunk is now read off the lane, and its entries travel sorted and packed, not as messages.
 
 Builds share a scan as the cooperative scans of column stores do: a newcomer joins at the cursor, and wraps round. We did not have the older build wait for the newer to catch up, since a stream of new builds would starve it.
@@ -106,7 +106,17 @@ Builds share a scan as the cooperative scans of column stores do: a newcomer joi
 
 45,000 a second was beyond that machine's capacity, and not half of it. The 125% is noise, or caches that the earlier builds had warmed.
 
-**The price.** The few clients of a cluster that builds at full speed wait longer than they did, their writes most of all.
+**The price.** The few clients of a cluster that builds at full speed wait longer than they did, their writes most of all. In the runs above a lane ran three jobs at once under a trickle, as an idle one does.
+It now runs one. Three runs of each in turn, of 5 s, on the 3 nodes at 400 operations a second:
+
+| | Thousand rows a second | Lookup p99, ms | Write p99, ms |
+|---|--:|--:|--:|
+| No build, in another run | | 0.9 | 3.9 |
+| Three jobs | 614, 512, 597 | 7.1, 6.0, 10.4 | 65, 34, 63 |
+| **One** | 530, 570, 518 | 4.9, 4.4, 4.3 | 28, 28, 33 |
+| One, and a third as many entries in flight | 528, 493, 516 | 5.7, 5.3, 3.7 | 29, 37, 18 |
+
+At 10,000 a second those nodes built 24,000 and 170,000 rows a second in two runs, and with twice the allowance 22,000 and 129,000. The neighbours decided that, so the allowance is not tuned.
 
 **Sharing the scan saves less than we thought.** Reading and making the entries is a ninth of a build's CPU. Three fifths go to the three replicas' memtables, flushes and compactions: each source's entries fall between those of all the others, so
 nearly every insert misses the CPU's cache.

@@ -13,13 +13,14 @@ One chunk was on its way at a time, at least 4 ms after the last, and every key 
 |---|--:|--:|
 | `bench large --orders 3000000 --order-shards 1 --rate 6000`, from the start of the empty node | 32 MB/s | 58 MB/s |
 | The same with 4 million, in a quieter minute | | 78 MB/s |
+| The same with 3 million, resting only for a standing delay | | 113 MB/s |
 | Only the seconds of copying, at 6,000 operations a second | | about 110 MB/s |
 | The same with no load, in three runs | | 180 to 250 MB/s |
 
 No write was refused in any of these. An empty node takes about 2 s to join, which weighs on so small a shard. A byte costs each side about the same: 6 to 7 s of CPU for 1.3 GB. On the sender most of that is Pebble reading blocks of 4 KB.
 
 - **What holds it back.** A lane reads for one transfer at a time, and writes for one, so many shards take one core for each lane. At first that work rested by the lane's open requests, as a [build](backfill.md) does. But a
-  single busy shard has dozens open with a core to spare. It now rests only once the lane's delay passes 1 ms, and never gets less than a quarter of the time.
+  single busy shard has dozens open with a core to spare. It now rests only once the lane's standing delay passes 1 ms (the average took every stall of the machine for load), and never gets less than a quarter of the time.
 - **The window failed two tests of slow links.** The follower was now nearly fast enough, and so its leader's catch-up log outgrew the shard. And four chunks queued ahead of Raft's messages, where there had been one. So the window
   falls to one when a chunk takes 25 ms longer than the quickest did.
 

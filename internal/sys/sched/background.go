@@ -5,11 +5,13 @@ import "time"
 // Background work gets what clients leave over, and the measure of that is how many of their requests are open.
 // By Little's law this is their rate times their wait. So it is below one under a trickle, whatever the machine, and it
 // grows with the load and with anything that makes requests slower: the lane, a disk, a follower, or the background work itself.
-// A lane keeps the product of its open requests and its running jobs constant. journal/backfill.md has the measurements.
+// What a lane spares is in inverse proportion to that number. journal/backfill.md has the measurements.
 
 const (
-	// idleJobs run at once on a lane that has up to one request open.
-	idleJobs = 3
+	// idleJobs run at once on a lane that has fewer requests open than noClients. Any
+	// other runs one at a time, which is nearly as quick and keeps its queues much shorter.
+	idleJobs  = 3
+	noClients = 0.01
 	// Each count of open requests has this weight in their average.
 	countWeight = 0.2
 	// To run less than one job, a lane rests after each, at most this many times as long as the
@@ -69,7 +71,7 @@ func (l *Lane) CountClients(open int) {
 	l.startJobs()
 }
 
-// Spare returns how many background jobs the lane runs at once, on average.
+// Spare returns how much the lane has for background work. At 1 it runs a job all the time, and beyond that a job may have more under way.
 func (l *Lane) Spare() float64 { return max(idleJobs/max(l.open, 1), 1.0/(restFactor+1)) }
 
 // rest returns the pause that follows a job.
@@ -92,7 +94,7 @@ func (l *Lane) HoldBackground(hold bool) {
 }
 
 func (l *Lane) startJobs() {
-	for !l.held && len(l.waiting) > 0 && float64(l.running) < l.Spare() {
+	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.open < noClients) {
 		job, start := l.waiting[0], l.Now()
 		l.waiting = l.waiting[1:]
 		l.running++

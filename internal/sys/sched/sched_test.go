@@ -102,7 +102,7 @@ func TestBackgroundWorkGetsLessAsMoreRequestsAreOpen(t *testing.T) {
 			d.CountClients(open)
 		}
 		if got := d.Spare(); got < 0.99*want || got > 1.01*want {
-			t.Errorf("with %d requests open, %v jobs run, want %v", open, got, want)
+			t.Errorf("with %d requests open, %v is spare, want %v", open, got, want)
 		}
 	}
 }

@@ -16,6 +16,20 @@ A space reads its queued commits from memory. The queue is one list for all spac
 as it does to take a snapshot or open a space.
 
 **Flow control.** The engine now tells admission what share of writes to refuse (`Behind`): all while Pebble is stalled, and from none to all as level 0 goes from 24 sublevels to 64. Background work waits meanwhile.
-No benchmark on our disks got that far behind: the deepest that we saw was 13 files for a read. So those two numbers are guesses, and only unit tests have exercised them.
+We saw that depth only in a benchmark of the engine alone, with records of 10 KB: at 33 files for a read, a get took twice as long as usual, and a short scan six times. So those two numbers are little more than guesses, and only unit tests have exercised them.
+
+**On nodes.** `ledgerline bench steady` with 9 nodes on 32 cores that ran nothing else of ours, without cgo, three runs each in turn. The second commit also has the changes of [large-records](large-records.md) and [deleted-keys](deleted-keys.md).
+
+| | | Before (0ed31a8) | After (176ba76) |
+|---|---|--:|--:|
+| 30,000 a second for 100 s, 500,000 records of 2 KB | Login p99, ms | 2,507, 815, 2.1 | 2.1, 3.2, 3.7 |
+| | The slowest write's p99, ms | 2,818, 971, 21 | 22, 27, 326 |
+| | µs/op | 356, 339, 302 | 299, 319, 306 |
+| 25,000 a second for 50 s, the usual data | Login p99, ms | 3.5, 2.2, 2.3 | 2.5, 2.4, 2.3 |
+| | µs/op | 276, 285, 289 | 295, 291, 292 |
+
+So small records gain nothing in a short run, and may pay 2% in CPU. The two bad runs before should not all be put down to the engine, since the generator was as late in them as the answers.
+In the third run after, 89 creates failed and writes waited while lookups did not. We do not know why. At 50,000 a second both commits collapsed in every run, with the generator seconds behind on its five CPUs.
+`bench large` with 7.7 million records, 8,000 a second and memory for a sixth of them showed no difference beyond a busy machine's noise: login p99 10.5 and 5.4 ms before, 4.4 and 6.4 after; 224 and 271 µs/op before, 267 and 284 after.
 
 **Wrong guess.** We first bounded only the queue's bytes. A benchmark then queued a million small deletes in one space, and one scan took 79 s to put them in order.

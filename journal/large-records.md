@@ -19,6 +19,9 @@ The engine's figures here are from benchmarks in `pebblekv`, without cgo, on thr
 It would also weaken what we promise of damage: Pebble checks the size of each table as it opens, but not that of a file of values, and a salvage or a drop on a full disk could no longer free space table by table.
 The gain should grow with the depth of the tree, and we did not measure beyond 3 GB.
 
+**It does win with records of 10 KB written flat out,** at about 150 MB a second (700,000 writes, one run). Without it a write cost 107 µs, and compactions ended 8.2 GB behind, with 33 files for a read.
+With it, at depths of 10 and 40, a write cost 99 and 91 µs, and they ended 4.4 and 0.5 GB behind, with 12 and 4 files. Flushes stalled writes in all three. Such a load would be a reason to teach the repairs about those files.
+
 With half as many writes, no compression, MinLZ, blocks of 16 KB and a base level twice as large were all within 6% of the usual settings in CPU, and wrote no less.
 
 ## A small block cache

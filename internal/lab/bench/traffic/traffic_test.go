@@ -26,7 +26,9 @@ func load(t *testing.T, store Store, part quillmart.Part) *Generator {
 // send runs a second of a mix, and returns its record.
 func send(t *testing.T, g *Generator, mix Mix) report.Series {
 	recorder := report.NewRecorder(1)
-	g.Run(t.Context(), Plan{Mix: mix, Phases: []Phase{{testOps, time.Second}}, Start: time.Now(), Recorder: recorder})
+	if _, err := g.Run(t.Context(), Plan{Mix: mix, Phases: []Phase{{testOps, time.Second}}, Start: time.Now(), Recorder: recorder}); err != nil {
+		t.Error(err)
+	}
 	return report.Series{recorder.Pack(0)}
 }
 

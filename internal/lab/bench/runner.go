@@ -207,14 +207,11 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 		}
 		return err
 	})
-	errs, err := r.generator.Run(loading, traffic.Plan{
+	errs := r.generator.Run(loading, traffic.Plan{
 		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder,
 		Bystanders: t.bystanders, RoundTrip: r.roundTrip,
 	})
-	if err != nil {
-		stop()
-	}
-	if err := cmp.Or(err, group.Wait(), ctx.Err()); err != nil {
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
 

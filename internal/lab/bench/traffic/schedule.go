@@ -25,8 +25,6 @@ const (
 	maxIdle        = 512
 	// The schedule looks at its context at least this often.
 	longestSleep = 50 * time.Millisecond
-	// It wakes at most this often, since on a virtual machine a timer costs as much as a call does. What that delays counts as late.
-	shortestGap = 100 * time.Microsecond
 )
 
 var errNoWorker = errors.New("the generator has too many calls in flight")
@@ -118,7 +116,6 @@ type dispatcher struct {
 	*run
 	index, count int
 	rng          *rand.Rand
-	alarm        *alarm
 	jobs         chan job
 	// Of the workers, so many wait for a job.
 	workers, idle atomic.Int64
@@ -129,7 +126,7 @@ type dispatcher struct {
 
 // Run sends the load, and returns when every call has ended. If ctx ends, it
 // sends no more, but lets calls finish so that their outcomes are known.
-func (g *Generator) Run(ctx context.Context, plan Plan) (Errors, error) {
+func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 	g.runs++
 	r := &run{Generator: g, Plan: plan, start: g.time(plan.Start), followed: plan.Mix.followed()}
 	r.failures.Errors = Errors{map[string]int64{}, map[string]string{}}
@@ -137,23 +134,15 @@ func (g *Generator) Run(ctx context.Context, plan Plan) (Errors, error) {
 	for _, phase := range plan.Phases {
 		count = max(count, int(math.Ceil(phase.Rate/float64(g.Part.Count)/dispatcherRate)))
 	}
-	var dispatchers []*dispatcher
 	for i := range count {
-		alarm, err := newAlarm()
-		if err != nil {
-			return Errors{}, err
-		}
-		defer alarm.close()
-		dispatchers = append(dispatchers, &dispatcher{
-			run: r, index: i, count: count, jobs: make(chan job), alarm: alarm,
+		d := &dispatcher{
+			run: r, index: i, count: count, jobs: make(chan job),
 			rng: rand.New(rand.NewPCG(g.Data.Seed, uint64(i)<<48|g.runs<<32|uint64(g.Part.Index))),
-		})
-	}
-	for _, d := range dispatchers {
+		}
 		r.finished.Go(func() { d.keep(ctx) })
 	}
 	r.finished.Wait()
-	return r.failures.Errors, nil
+	return r.failures.Errors
 }
 
 func (d *dispatcher) keep(ctx context.Context) {
@@ -177,14 +166,12 @@ func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to or
 	next := gap * float64(d.Part.Index+int64(d.index)*d.Part.Count) / turns
 	nextProbe := probeGap * float64(d.index) / float64(d.count)
 	floorGap, nextFloor := 1e6*float64(d.count)/floorRate, 0.0
-	var woke oracle.Time
 	for due := from + oracle.Time(next); due < to && ctx.Err() == nil; {
 		now := d.now()
-		if wake := max(due, woke.Add(shortestGap)); wake > now {
-			d.alarm.sleep(min(wake.Sub(now), longestSleep))
+		if due > now {
+			sleep(min(due.Sub(now), longestSleep))
 			continue
 		}
-		woke = now
 		for ; due <= now && due < to; due = from + oracle.Time(next) {
 			d.dispatch(d.draw(due))
 			if next += gap; next > nextProbe {

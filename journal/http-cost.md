@@ -1,6 +1,6 @@
 # What HTTP costs
 
-**The problem.** A call by HTTP should cost the nodes about what one by the Go client does. It does not: at a light load it costs 1.6 to 1.8 times as much.
+**The problem.** A call by HTTP should cost the nodes about what one by the Go client does. It does not: at a light load it cost 1.6 to 1.8 times as much, and [still costs about 1.5 times](#later-taking-connections-over-from-nethttp).
 We had quoted 540 against 260 µs, but those were at 5,000 and 10,000 a second, and an operation is dearer at the lower rate. So `bench` now has `--http`, for like against like.
 
 ## Numbers
@@ -50,3 +50,39 @@ that watches for a hang-up, and has a read and a write of its own. Two calls in 
 | Parse HTTP on the node's loop | The only way to remove the wake-ups. It puts a parser for strangers' input in front of every shard, and the second hop stays. |
 
 Whoever needs the lower cost should use the native protocol.
+
+## Later: taking connections over from net/http
+
+The goal was 1.3 times the Go client's cost. **We did not reach it.**
+
+For each request net/http starts a goroutine that watches for a hang-up, stops it by a deadline, and waits for it. Now `httpconn` takes a connection over once net/http has answered a short call on it.
+It keeps net/http's parser and our handlers, so the limits on strangers and bodies are the same code. The kernel watches for a hang-up, once for the connection's life. A reply is one write, and deadlines move once a second.
+Any unusual request is left unread and goes back to net/http. A test sends 26 kinds of request to both servers and compares the replies. It found that net/http forgives a blank line after a body, and we did not.
+
+| The servers' µs for each operation, in turn | Go client | HTTP | Ratio |
+|---|--:|--:|--:|
+| Three nodes at 5,000 a second, as above but with CPUs of their own, on a busy machine: before | 244, 270, 214 | 385, 400, 376 | 1.58, 1.48, 1.76 |
+| after | 227, 235, 221 | 371, 345, 339 | 1.63, 1.47, 1.53 |
+| Nine nodes at 12,000, on a quiet machine, before the nodes' own traffic was thinned: before | 529 | 832 | 1.57 |
+| after | 531, 518, 535 | 759, 729, 763 | 1.43, 1.41, 1.43 |
+
+Two more runs "before" on the quiet machine are left out: one ran out of files, and in the other the generator was behind. The ratio rises whenever the nodes get cheaper, for what HTTP adds stays the same.
+In one profile of the three nodes, that was 138 µs, of which the profile shows 120:
+
+| | µs |
+|---|--:|
+| Go's scheduler: a thread wakes for the request, and one or two for its answer | 24 more |
+| Reading and writing the caller's socket | 29 |
+| The second hop, at the gateway | 36 |
+| Parsing the request line and headers | 11 |
+| JSON both ways, and the reply's headers | 19 |
+| Routing, rights, limits and contexts | 26 |
+| The node's loop and its log, which no longer serve the caller's socket | 25 less |
+
+A ratio of 1.3 would leave 69 µs, and the first three rows alone are more. Only HTTP on the node's loop could come near, and we still think that too dear in other ways.
+
+| Not built | |
+|---|---|
+| The node's loop reads the second hop's replies | The loop keeps its processor while it waits, so another thread must wake for the caller all the same. |
+| A watch for hang-ups that begins only when a call has lasted 10 ms | Simpler, but it would cancel later than we promise. |
+| Our own parser for the usual headers | At most 8 µs, and two parsers that could disagree on where a request ends. |

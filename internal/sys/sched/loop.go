@@ -31,8 +31,8 @@ const (
 	// A busy node starts a cycle at most this often. Twice as long saves about an
 	// eighth of its CPU, and adds to every hop of a lookup.
 	cycle = 100 * time.Microsecond
-	// The loop takes turns itself for about this long in one cycle.
-	ownTurns = 300 * time.Microsecond
+	// The loop takes turns itself for about this long in one cycle. Lookups interrupt them, so they do not wait for that.
+	ownTurns = time.Millisecond
 	// A turn goes on for this long before it yields to urgent events.
 	slice = 150 * time.Microsecond
 	// A thread that should be running is taken to have no CPU after this long.

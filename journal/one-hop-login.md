@@ -39,6 +39,17 @@ but the change of an email, whose mark we now place beside its claim. So we time
 
 A table that is updated more often than it is looked up should use `check_on_read`.
 
+**It also cost bytes, which we noticed late.** The change that carries a record was part of the base shard's command and of its change log, so a sign-up stored its record three times on each base replica.
+The change now only says that it carries the record, and the feed adds it from the table as it sends (e269d4a). If the record has been written again by then, the change goes without one, and logins read the base shard until the later change has come.
+Loading 500,000 accounts of 1 KB on one busy machine, once each, with the changes of [sync-cost](sync-cost.md) in between:
+
+| | Raft logs, MB | Engines, MB | CPU, s | Accounts a second |
+|---|--:|--:|--:|--:|
+| Before | 4,973 | 3,716 | 196 | 21,600 |
+| After | 3,437 | 2,046 | 137 | 28,800 |
+
+We left the record in the index's own log and replicas. A copy that only the leader had would send every login to a base shard after each election.
+
 **Followers.** In a cluster with more nodes than the index has shards, clients used to share logins among all replicas. A follower has no marks, so they now go to the leader, and a follower that
 answers one names it. A follower still answers a hit while the leader is silent.
 

@@ -53,10 +53,19 @@ At 067629a it was 162,000, at 22 ms; refusals took 18 ms at the p99, and the lim
 - **Hanging up on a slow reader was a livelock.** It asked for all its pages again at once, and was cut off again: 740 answers a second out of 60,000. It now gets `overloaded` instead of a page.
   That is no cure for a client that offers twice what it can read: one that offered 90,000 got 8,000.
 
+## Refusing while the machines had room
+
+Nine four-core machines at 60,000 a second refused 39,000 writes in 15 s while they were 64% busy. Virtual machines stall for some milliseconds now and then, and that lifted the *average* wait of a lane over the limit.
+Refusing cures no stall. So it now begins only when even the *least* wait of a tick is over the limit, as in CoDel, and goes by the average from then on (ab749dd). On the same machines the refusals fell to 2,900.
+Those writes then waited instead: their p99 was 71 to 136 ms. One run each ([series b and c](../bench/results/packets.md)).
+
 ## Back-pressure
 
 An index shard tells its sources, in each fetch, how long a change that arrives now would wait. From 100 ms on they delay the writes bound for it, and between 250 and 750 ms they refuse a growing share.
 Lag is deliberately not the signal: a dead source, a dead index shard and one that is catching up all have lag, and refusing writes would help none of them. With a shard that could take a third of its writes, lag peaked at 751 ms.
+
+The estimate is the queue divided by the recent rate, and just after a stall that rate is nearly nothing. One hiccup of 100 ms so became a backlog of seconds, which the sources believed until their next refresh:
+73 to 325 writes of 900,000 were refused on 27 half-idle machines. Now the estimate is at most twice the age of the queue, and its end is announced as its start is (b968170).
 
 ## An index shard that is down for minutes
 

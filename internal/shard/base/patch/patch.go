@@ -79,6 +79,9 @@ func firstField(doc []byte) []byte {
 		return nil
 	}
 	_, n := protowire.ConsumeBytes(doc[1:])
+	if n < 0 { // Going on would never end.
+		panic("a record that was checked is malformed")
+	}
 	return doc[:1+n]
 }
 

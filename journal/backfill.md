@@ -118,6 +118,16 @@ It now runs one. Three runs of each in turn, of 5 s, on the 3 nodes at 400 opera
 
 At 10,000 a second those nodes built 24,000 and 170,000 rows a second in two runs, and with twice the allowance 22,000 and 129,000. The neighbours decided that, so the allowance is not tuned.
 
+**As it stands** (8adb62b): 9 nodes and 8 million rows on 32 slow cores of their own, with `index create` beside 8 s of `bench steady`. One run each.
+
+| Operations a second | Rows a second | Lookup p99 without and with the build, ms | Write p99 likewise |
+|---|--:|--:|--:|
+| 400 | 894,000 | 5.1 with | 22 with |
+| 25,000 | 462,000 | 2.9, 6.4 | 18, 29 |
+| 50,000, which is beyond that machine's capacity | 182,000 | 23, 27 | 38, 40 |
+
+So at about half of capacity it builds twice as fast as was asked, and **misses the limit of 1.5 on the lookups' p99**, at 2.2. A smaller allowance should trade the one for the other, and has yet to be measured on a quiet machine.
+
 **Sharing the scan saves less than we thought.** Reading and making the entries is a ninth of a build's CPU. Three fifths go to the three replicas' memtables, flushes and compactions: each source's entries fall between those of all the others, so
 nearly every insert misses the CPU's cache.
 

@@ -17,6 +17,9 @@ One chunk was on its way at a time, at least 4 ms after the last, and every key 
 | Only the seconds of copying, at 6,000 operations a second | | about 110 MB/s |
 | The same with no load, in three runs | | 180 to 250 MB/s |
 
+On a machine of its own (8adb62b), `bench large --orders 10000000 --order-shards 1 --rate 10000` rebuilt 3.4 GB in 24 s: **140 MB/s**, the join included, which misses the goal. The lookups' p99 went from 1.6 to 2.6 ms.
+We have not run 20 million rows.
+
 No write was refused in any of these. An empty node takes about 2 s to join, which weighs on so small a shard. A byte costs each side about the same: 6 to 7 s of CPU for 1.3 GB. On the sender most of that is Pebble reading blocks of 4 KB.
 
 - **What holds it back.** A lane reads for one transfer at a time, and writes for one, so many shards take one core for each lane. At first that work rested by the lane's open requests, as a [build](backfill.md) does. But a

@@ -67,3 +67,32 @@ In seeds 1 to 1,000 the simulation played the operator 104, 31 and 32 times for 
 | After a give-up, a replica of the catalog waited for a view that only the catalog could bring | Answers now carry the shard's plan, and whoever gives a replica up stores the plan with that. |
 | Five voters spared no answer while one was being removed | A majority of four is still three. |
 | A replica waited for a dead node that its old view did not have it watch | It took the node for alive. |
+
+## Two waits for what was already known
+
+Each showed in one seed. In both, a node had once held the proof that it need not wait, and had not written it down.
+Both seeds pass with the fix applied to their own commits, under the same faults. They are too rare for a planted bug, so scenarios of `rejoin` hold them.
+
+**A target that a restart forgot** (seed 700469 at 773d3fa). A demoted replica came back, had both answers, and was catching up when its process restarted. Meanwhile the leader's disk was set back, and found damaged.
+A damaged log and a disk that may be old do not count each other's answers, so the two waited beside a current third. That one could not settle it: it had logged the promotion, so the other two might have gone on without it.
+But the first recovery had already bounded what the old disk could have forgotten, and the marker showed that it had forgotten nothing since.
+
+| Option | Verdict |
+|---|---|
+| Let the current third voter vouch for both | Unsafe. It is the second pair of histories above. |
+| Call the disk current once it has its answers | Unsafe. Until it has caught up it lacks entries that it may have acknowledged. |
+| Mark it as damaged, with the target as its former end | Safe, but `status` would report damage after every reboot, and the simulation would excuse more waits. |
+| **Log the target with the node's incarnation, and report it** (chosen) | The disk stops counting as old when some log reaches the target. It costs one record in each recovery that has to catch up. |
+
+We first took the wait for a right one, since the last state alone does fit a history that loses a write. Only the trace showed that the replica had known better.
+
+**A removed learner** (seed 5423 at c94ce5b). A voter that is given up cannot say whom it helped to promote, so the rest ask all that the catalog lists. That included a learner on a dead store.
+The log had removed it, but the catalog drops a member only on a leader's word, and there was no leader. A group could not tell a member that had gone from one that was yet to come.
+
+| Option | Verdict |
+|---|---|
+| Ask no member that is leaving | Unsafe. It may have been promoted first. |
+| Compare the versions of the group and the plan | The give-up itself raises the plan's version. |
+| **The group lists the last eight replicas that it removed** (chosen) | A removal is final, so these need not answer. The plan must agree that they are on their way out, since a catalog that has lost entries could add one again. |
+
+A learner on a dead store that the log has *not* removed is still waited for, and has to be given up too. No model has either rule.

@@ -441,7 +441,9 @@ type Group struct {
 	// The last of `voters`, if it has been absent for long, or else 0. Raft takes it for a learner until it is promoted again.
 	Demoted api.ReplicaID `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	// The last change altered who votes, so a majority of those who voted before may still have acted since.
-	Unsealed      bool `protobuf:"varint,7,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Unsealed bool `protobuf:"varint,7,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	// The last few replicas that were removed, voters or not. The catalog may still list them, but none can vote again.
+	Former        []api.ReplicaID `protobuf:"varint,8,rep,packed,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +525,13 @@ func (x *Group) GetUnsealed() bool {
 		return x.Unsealed
 	}
 	return false
+}
+
+func (x *Group) GetFormer() []api.ReplicaID {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // GroupChange is the context of a Raft configuration change.
@@ -698,7 +707,11 @@ type ReplicaMeta struct {
 	// While it is damaged: where its log ended, if it is sure of that and of its vote.
 	FormerEnd *LogEnd `protobuf:"bytes,13,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
 	// The shard in the catalog when it last gave a replica up. The others need that version, and its node may not have saved it.
-	PlanAtGiveUp  *api.Shard `protobuf:"bytes,14,opt,name=plan_at_give_up,json=planAtGiveUp,proto3" json:"plan_at_give_up,omitempty"`
+	PlanAtGiveUp *api.Shard `protobuf:"bytes,14,opt,name=plan_at_give_up,json=planAtGiveUp,proto3" json:"plan_at_give_up,omitempty"`
+	// Its recovery target, if it has had one and has not been normal since, and the incarnation of its node then.
+	// While that lasts, the target covers all that an old disk may have forgotten.
+	Target        *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
+	TargetIn      uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +828,20 @@ func (x *ReplicaMeta) GetPlanAtGiveUp() *api.Shard {
 		return x.PlanAtGiveUp
 	}
 	return nil
+}
+
+func (x *ReplicaMeta) GetTarget() *LogEnd {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ReplicaMeta) GetTargetIn() uint64 {
+	if x != nil {
+		return x.TargetIn
+	}
+	return 0
 }
 
 type LogEnd struct {
@@ -1229,7 +1256,9 @@ type RejoinAnswer struct {
 	// Its disk is known to be no old copy, so it has lost nothing that it does not know of.
 	Current bool `protobuf:"varint,12,opt,name=current,proto3" json:"current,omitempty"`
 	// The shard in its node's copy of the catalog. While the catalog is down, the asker has no other way to a newer one.
-	Plan          *api.Shard `protobuf:"bytes,13,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan *api.Shard `protobuf:"bytes,13,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Its disk may be an old copy, but has forgotten nothing that a log which ends here lacks.
+	Target        *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,6 +1387,13 @@ func (x *RejoinAnswer) GetCurrent() bool {
 func (x *RejoinAnswer) GetPlan() *api.Shard {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetTarget() *LogEnd {
+	if x != nil {
+		return x.Target
 	}
 	return nil
 }
@@ -1795,7 +1831,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
 	"\tfollowers\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
-	"vectorHash\"\xa2\x02\n" +
+	"vectorHash\"\xc9\x02\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
@@ -1803,7 +1839,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12/\n" +
 	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\x12'\n" +
 	"\ademoted\x18\x06 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\ademoted\x12\x1a\n" +
-	"\bunsealed\x18\a \x01(\bR\bunsealed\"}\n" +
+	"\bunsealed\x18\a \x01(\bR\bunsealed\x12%\n" +
+	"\x06former\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06former\"}\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
@@ -1814,7 +1851,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xef\x03\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xbd\x04\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1829,7 +1866,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
 	"\n" +
 	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12;\n" +
-	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\"<\n" +
+	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\x12/\n" +
+	"\x06target\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12\x1b\n" +
+	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
@@ -1856,7 +1895,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xa9\x04\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xda\x04\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -1874,7 +1913,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
-	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\x8f\x02\n" +
+	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
+	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\"\x8f\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1964,22 +2004,24 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
 	23, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	9,  // 13: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 14: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 15: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 16: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 17: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 18: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 19: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 20: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 21: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	17, // 22: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	24, // 23: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 13: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	9,  // 14: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 15: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	12, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 17: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 18: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 19: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 20: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 21: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	23, // 22: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	9,  // 23: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	17, // 24: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	24, // 25: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

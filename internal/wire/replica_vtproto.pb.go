@@ -185,6 +185,11 @@ func (m *Group) CloneVT() *Group {
 			r.Removed = proto.Clone(rhs).(*api.Member)
 		}
 	}
+	if rhs := m.Former; rhs != nil {
+		tmpContainer := make([]api.ReplicaID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Former = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -272,6 +277,8 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Rejoining = m.Rejoining
 	r.FormerSpace = m.FormerSpace
 	r.FormerEnd = m.FormerEnd.CloneVT()
+	r.Target = m.Target.CloneVT()
+	r.TargetIn = m.TargetIn
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -446,6 +453,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Absent = m.Absent
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Current = m.Current
+	r.Target = m.Target.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -858,6 +866,15 @@ func (this *Group) EqualVT(that *Group) bool {
 	if this.Unsealed != that.Unsealed {
 		return false
 	}
+	if len(this.Former) != len(that.Former) {
+		return false
+	}
+	for i, vx := range this.Former {
+		vy := that.Former[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -993,6 +1010,12 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 			return false
 		}
 	} else if !proto.Equal(this.PlanAtGiveUp, that.PlanAtGiveUp) {
+		return false
+	}
+	if !this.Target.EqualVT(that.Target) {
+		return false
+	}
+	if this.TargetIn != that.TargetIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1284,6 +1307,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Plan, that.Plan) {
+		return false
+	}
+	if !this.Target.EqualVT(that.Target) {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
@@ -1844,6 +1870,26 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Former) > 0 {
+		var pksize2 int
+		for _, num := range m.Former {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Former {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.Unsealed {
 		i--
 		if m.Unsealed {
@@ -2125,6 +2171,24 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TargetIn != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetIn))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
+	if m.Target != nil {
+		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.PlanAtGiveUp != nil {
 		if vtmsg, ok := interface{}(m.PlanAtGiveUp).(interface {
@@ -2604,6 +2668,16 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Target != nil {
+		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.Plan != nil {
 		if vtmsg, ok := interface{}(m.Plan).(interface {
@@ -3293,6 +3367,13 @@ func (m *Group) SizeVT() (n int) {
 	if m.Unsealed {
 		n += 2
 	}
+	if len(m.Former) > 0 {
+		l = 0
+		for _, e := range m.Former {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3414,6 +3495,13 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 			l = proto.Size(m.PlanAtGiveUp)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Target != nil {
+		l = m.Target.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TargetIn != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3611,6 +3699,10 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Plan)
 		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Target != nil {
+		l = m.Target.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FormerEnd != nil {
@@ -4851,6 +4943,82 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unsealed = bool(v != 0)
+		case 8:
+			if wireType == 0 {
+				var v api.ReplicaID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ReplicaID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Former = append(m.Former, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Former) == 0 {
+					m.Former = make([]api.ReplicaID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ReplicaID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ReplicaID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Former = append(m.Former, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5561,6 +5729,52 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Target", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Target == nil {
+				m.Target = &LogEnd{}
+			}
+			if err := m.Target.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetIn", wireType)
+			}
+			m.TargetIn = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6727,6 +6941,42 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Plan); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Target", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Target == nil {
+				m.Target = &LogEnd{}
+			}
+			if err := m.Target.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 50:

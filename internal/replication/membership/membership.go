@@ -15,6 +15,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -203,10 +205,13 @@ func (f Facts) Joined() (joined []api.ReplicaID) {
 	return joined
 }
 
+// A group remembers so many removed replicas. The catalog drops each soon after, and one that is forgotten sooner can only cost a wait.
+const maxFormer = 8
+
 // After returns the group that a change, logged at an index, makes of another.
 func After(old *wire.Group, change *wire.GroupChange, index uint64) *wire.Group {
 	m := change.Member
-	group := &wire.Group{Voters: old.Voters, Learners: old.Learners, Demoted: old.Demoted, Index: index, PlacementVersion: change.PlacementVersion}
+	group := &wire.Group{Voters: old.Voters, Learners: old.Learners, Demoted: old.Demoted, Former: old.Former, Index: index, PlacementVersion: change.PlacementVersion}
 	switch Change(change.Kind) {
 	case AddLearner:
 		group.Learners = append(without(old.Learners, m), m)
@@ -214,6 +219,9 @@ func After(old *wire.Group, change *wire.GroupChange, index uint64) *wire.Group 
 		group.Voters, group.Learners, group.Unsealed = append(without(old.Voters, m), m), without(old.Learners, m), true
 	case Remove:
 		group.Voters, group.Learners, group.Removed = without(old.Voters, m), without(old.Learners, m), Find(old.Voting(), m.Replica)
+		if !slices.Contains(old.Former, m.Replica) {
+			group.Former = append(slices.Clone(old.Former[max(len(old.Former)+1-maxFormer, 0):]), m.Replica)
+		}
 	case Demote:
 		group.Demoted, group.Removed = m.Replica, m
 	}

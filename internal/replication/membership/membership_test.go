@@ -81,3 +81,14 @@ func run(f *Facts) string {
 	fmt.Fprintf(&out, "removed=%v settled=%v\n", removed, settled)
 	return out.String()
 }
+
+func TestAGroupRemembersTheLastThatItRemoved(t *testing.T) {
+	group := &wire.Group{Voters: members([]int{1, 2, 3}, nil)}
+	for _, m := range members([]int{4, 5, 6, 7, 8, 9, 10, 11, 12, 12}, nil) {
+		group = After(group, logged(Remove, m, 1), group.Index+1)
+	}
+	group = After(group, logged(Seal, nil, 1), group.Index+1)
+	if want := []api.ReplicaID{5, 6, 7, 8, 9, 10, 11, 12}; !slices.Equal(group.Former, want) {
+		t.Errorf("it remembers %v, and not %v", group.Former, want)
+	}
+}

@@ -82,11 +82,11 @@ func (r *recovery) bothMayHaveForgotten(a *wire.RejoinAnswer, last Position) boo
 	for _, counted := range r.answers {
 		furthest = later(furthest, reported(counted))
 	}
-	lost := func(d Disk) bool {
-		return d.Damaged && (d.FormerEnd == nil || furthest.Before(Position{d.FormerEnd.Term, d.FormerEnd.Index}))
-	}
-	mine, theirs := r.Disk, Disk{a.Current, a.Damaged, a.FormerEnd}
-	return lost(mine) && (lost(theirs) || !theirs.Current) || lost(theirs) && !mine.Current
+	reached := func(end *wire.LogEnd) bool { return end != nil && !furthest.Before(Position{end.Term, end.Index}) }
+	lost := func(d Disk) bool { return d.Damaged && !reached(d.FormerEnd) }
+	old := func(d Disk) bool { return !d.Current && !reached(d.Target) }
+	mine, theirs := r.Disk, Disk{a.Current, a.Damaged, a.FormerEnd, a.Target}
+	return lost(mine) && (lost(theirs) || old(theirs)) || lost(theirs) && old(mine)
 }
 
 // Discounts reports whether a replica's answer is held not to count, and this one still needs answers.
@@ -180,10 +180,18 @@ func (s *State) FormerEnd(d Disk) *wire.LogEnd {
 	if !d.Damaged || s.phase != CatchingUp {
 		return d.FormerEnd
 	}
-	target := s.target()
-	if end := d.FormerEnd; end != nil && (Position{end.Term, end.Index}).Before(target) {
+	if end := d.FormerEnd; end != nil && (Position{end.Term, end.Index}).Before(s.target()) {
 		return end
 	}
+	return s.Target()
+}
+
+// Target returns the recovery target of a replica that is catching up, or else nil.
+func (s *State) Target() *wire.LogEnd {
+	if s.phase != CatchingUp {
+		return nil
+	}
+	target := s.target()
 	return &wire.LogEnd{Term: target.Term, Index: target.Index}
 }
 
@@ -299,8 +307,11 @@ func (s *State) voters(f Facts) (others []*api.Member) {
 			others = s.union(others, m)
 		}
 		if gone || s.IsGivenUp(m.Replica) {
-			// It can no longer say who took its place, or whom it helped to promote.
+			// It can no longer say who took its place, or whom it helped to promote. That cannot be one which the log has removed.
 			for _, p := range f.Plan.GetMembers() {
+				if (p.Leaving || p.Recalled) && slices.Contains(group.Former, p.Replica) {
+					continue
+				}
 				if gone || p.Replica != group.Demoted || s.givenUpAmong(voters) > s.spareAnswers(f) {
 					others = s.union(others, p)
 				}

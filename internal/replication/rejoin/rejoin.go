@@ -90,6 +90,8 @@ type Disk struct {
 	Damaged bool
 	// FormerEnd is where its log ended then, if it is sure of that and of its vote.
 	FormerEnd *wire.LogEnd
+	// Target is a recovery target that it has had, if the disk has not gone back since. It covers all that an old copy has forgotten.
+	Target *wire.LogEnd
 }
 
 // Start says what a replica knows when it begins to recover.
@@ -212,7 +214,7 @@ func (s *State) learn(i *wire.Incarnation) (news bool) {
 	case i.Number == givenUp:
 		s.phase, s.recovery = GivenUp, nil
 	case s.phase == Recovering:
-		s.recovery.Current = false
+		s.recovery.Current, s.recovery.Target = false, nil
 		s.outbid(i)
 	default:
 		s.phase, s.recovery = Superseded, nil

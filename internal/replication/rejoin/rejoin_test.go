@@ -18,7 +18,7 @@ import (
 //	start abc                   these are the voters, and each has a process that has forgotten nothing
 //	set P... [FACT...]          what processes have on disk, or hear from the catalog: see process.set
 //	down [abc]                  whose nodes seem to be down
-//	recover P [nonce=] [current] [damaged] [former-end=]
+//	recover P [nonce=] [current] [damaged] [former-end=] [same-boot]
 //	ask P Q [late]              P's question reaches Q. The answer reaches P at once, or else at "deliver P"
 //	ask-node P q view=          the node of q, which has not heard of it, is asked in its place
 //	tell P Q                    Q merges P's vector
@@ -83,7 +83,11 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 	p := s.process(words[0])
 	switch d.Cmd {
 	case "recover":
+		target := p.start.Target
 		p.start.Nonce, p.start.Disk = number(values["nonce"]), Disk{Current: d.HasArg("current"), Damaged: d.HasArg("damaged")}
+		if d.HasArg("same-boot") {
+			p.start.Target = target
+		}
 		if d.HasArg("former-end") {
 			end := position(values["former-end"])
 			p.start.FormerEnd = &wire.LogEnd{Term: end.Term, Index: end.Index}
@@ -150,16 +154,22 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			if demoted := facts["demoted"]; demoted != "" {
 				p.Group.Demoted = replica(demoted)
 			}
+			for _, m := range members(facts["former"]) {
+				p.Group.Former = append(p.Group.Former, m.Replica)
+			}
 			if removed := facts["removed"]; removed != "" {
 				p.Group.Removed = members(removed)[0]
 			}
 		case "plan":
 			p.Plan = &api.Shard{Members: members(value), Version: version}
+			for _, m := range p.Plan.Members {
+				m.Leaving = strings.Contains(facts["leaving"], letter(m.Replica))
+			}
 		case "promoting":
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":
 			p.start.Changes.Removed = []api.ReplicaID{replica(value)}
-		case "version", "removed", "demoted", "sealed":
+		case "version", "removed", "demoted", "sealed", "former", "leaving":
 		default:
 			t.Fatalf("unknown fact %s", key)
 		}
@@ -170,7 +180,7 @@ func (p *process) answer(asker *process) *wire.RejoinAnswer {
 	p.Merge(asker.self, asker.Vector())
 	a := &wire.RejoinAnswer{
 		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.FormerEnd(p.start.Disk),
-		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed,
+		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed, Target: p.start.Target,
 	}
 	if contains(p.Group.Voting(), p.self) {
 		a.LastTerm, a.LastIndex = p.Last.Term, p.Last.Index
@@ -190,6 +200,8 @@ func (p *process) advance() string {
 	term := p.Advance(p.Facts)
 	if p.Phase() == Normal {
 		p.start.Disk = Disk{Current: true}
+	} else if target := p.Target(); target != nil {
+		p.start.Target = target
 	}
 	line := p.name
 	if i := p.Latest(p.self); i != nil && p.Phase() != GivenUp {

@@ -38,7 +38,11 @@ func (r *replica) resume() {
 }
 
 func (r *replica) disk() rejoin.Disk {
-	return rejoin.Disk{Current: r.meta.NormalIn == r.set.Incarnation, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd}
+	disk := rejoin.Disk{Current: r.meta.NormalIn == r.set.Incarnation, Damaged: r.meta.Damaged, FormerEnd: r.meta.FormerEnd}
+	if r.meta.TargetIn == r.set.Incarnation {
+		disk.Target = r.meta.Target
+	}
+	return disk
 }
 
 func (r *replica) recover() {
@@ -50,12 +54,14 @@ func (r *replica) recover() {
 	r.storeRejoin()
 }
 
-// storeRejoin logs the vector and the phase. They are then durable before any later entry or vote is.
+// storeRejoin logs the vector, the phase and the target. They are then durable before any later entry or vote is.
 func (r *replica) storeRejoin() {
 	r.meta.Vector, r.meta.Rejoining = r.rejoin.Vector(), !r.normal()
 	if r.normal() {
-		r.meta.NormalIn = r.set.Incarnation
+		r.meta.NormalIn, r.meta.Target, r.meta.TargetIn = r.set.Incarnation, nil, 0
 		r.markWhole()
+	} else if target := r.rejoin.Target(); target != nil {
+		r.meta.Target, r.meta.TargetIn = target, r.set.Incarnation
 	}
 	r.log.SetMeta(wire.Encode(r.meta))
 }
@@ -109,7 +115,7 @@ func (r *replica) answerRejoin(from api.NodeID, q *wire.RejoinQuery) {
 	}
 	changes, disk := r.changesAfter(r.applied.Index), r.disk()
 	answer := &wire.RejoinAnswer{
-		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: r.rejoin.FormerEnd(disk),
+		From: r.id, To: q.From, Vector: r.rejoin.Vector(), Current: disk.Current, Damaged: disk.Damaged, FormerEnd: r.rejoin.FormerEnd(disk), Target: disk.Target,
 		Term: api.Term(status.GetTerm()), Group: r.applied.Group, Promoted: changes.Promoted, Removed: changes.Removed, Plan: r.plan(),
 	}
 	// Whatever committed entries a learner holds, some voter reports too. And since
@@ -154,7 +160,8 @@ func (r *replica) advanceRejoin() {
 	if term != 0 {
 		r.enterRaft(term)
 	}
-	if r.normal() {
+	// The target is logged after the term, so a replica that vouches by the one also reports the other.
+	if target := r.rejoin.Target(); r.normal() || target != nil && !target.EqualVT(r.disk().Target) {
 		r.storeRejoin()
 	}
 }
@@ -248,7 +255,7 @@ func (r *replica) giveUp(lost func(*api.Member) bool) {
 // vectorChanged makes sure that no majority counts both a fenced incarnation and a replica that knew it to be fenced.
 func (r *replica) vectorChanged(before rejoin.Phase, fenced []api.ReplicaID) {
 	if slices.Contains(fenced, r.id) {
-		r.meta.NormalIn = 0 // Another process has run as this replica.
+		r.meta.NormalIn, r.meta.TargetIn = 0, 0 // Another process has run as this replica.
 	}
 	r.storeRejoin()
 	r.publishTerm()

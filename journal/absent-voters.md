@@ -30,6 +30,17 @@ one of three, or one of the two absent of five. So a majority stays as large, an
 - A reboot within ten seconds of a death still waits for the dead machine or an operator, and so does a loss of power from which one machine never returns.
 - Two small entries in each of the node's shards ten seconds after it goes, and two when it returns. Nothing happens during the failover itself.
 
+We ran `bench failover --nodes 3 --rate 2000 --faults kill --fault-at 5s --away 15s` twice before the change (fe45fc3) and twice with it, on 40,000 records and seven CPUs of a busy machine.
+That shows only that there is no large cost. All figures are in ms.
+
+| | Before | With |
+|---|---|---|
+| The slowest lookup of the failover | 146, 142 | 140, 135 |
+| The slowest write | 132, 112 | 120, 139 |
+| p99 of pages in the second of the demotion | 1.3, 2.4 | 2.0, 2.1 |
+| p99 of closes in that second | 6.6, 9.4 | 10.1, 10.8 |
+| The worst second's p99 of lookups after the return | 7.9, 6.9 | 6.7, 35.6 |
+
 **Our wrong guess** was that turning the voter into a learner is all it takes. `model/demotion.pml` breaks without each of these.
 
 - *The seal.* A follower that has logged the demotion and not applied it can still win an election with the demoted one. So that is asked until a further entry is committed. Moves had such an entry already,
@@ -39,6 +50,7 @@ one of three, or one of the two absent of five. So a majority stays as large, an
 - *A logged promotion counts.* The third replica may never hear that it was committed.
 
 The simulation catches the last of those, and a leader that never demotes. The first two need a coincidence of a few milliseconds, and are held by the model alone.
+It holds with five entries and one campaign (5.2 million states), and with four and two (3.6 million). It has three voters, one leader that logs, and no crash besides the twin.
 
 ## Where only an operator can help
 
@@ -67,6 +79,8 @@ In seeds 1 to 1,000 the simulation played the operator 104, 31 and 32 times for 
 | After a give-up, a replica of the catalog waited for a view that only the catalog could bring | Answers now carry the shard's plan, and whoever gives a replica up stores the plan with that. |
 | Five voters spared no answer while one was being removed | A majority of four is still three. |
 | A replica waited for a dead node that its old view did not have it watch | It took the node for alive. |
+
+The first of these has no planted bug: with the later fixes in place, four minutes of schedules did not catch it again. `TestEntriesAfterAHoleOutliveTheirSegments` holds it.
 
 ## Two waits for what was already known
 

@@ -63,6 +63,9 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 
 func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Feed, sent time.Duration) {
 	if feed.GetLease() {
+		if w.truth.terms[fetch.Leader] == 0 && !w.truth.partial {
+			w.process.fail("shard %d got a lease for a leader whose term is not known, so it cannot be checked", w.id)
+		}
 		w.truth.granted = append(w.truth.granted, grant{source, w.truth.terms[fetch.Leader], feed.Through, sent + wire.SourceLeaseTime})
 	}
 }

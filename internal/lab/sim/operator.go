@@ -115,7 +115,7 @@ func (w *world) excuse(shard api.ShardID) *int {
 	}
 
 	switch counts := &w.stats.GiveUps; {
-	case len(gone) > 0 && demoted:
+	case demoted && len(gone) > 0 && 2*len(gone) >= fewest: // Four voters that lose one still have a majority.
 		return &counts.LostBesideDemoted
 	case len(gone)+damaged == 0 || len(gone)+damaged+mayBeOld <= fewest/2:
 		return nil

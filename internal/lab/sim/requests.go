@@ -72,7 +72,9 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 	case strings.Contains(reason, "created again"):
 		return req.Table == trials && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
-	return c.retention > 0 || c.now > 10*time.Minute
+	// Where results are kept for seconds, they still outlast the ids that callers have just drawn.
+	fresh := c.trueTime().Sub(drawn) < min(c.retention/2, schema.MaxClockLead) && !c.wrongClocks()
+	return c.retention > 0 && !fresh || c.now > 10*time.Minute
 }
 
 // auditClocks shows that machines whose clocks are still wrong take the ids of right ones. It changes no record.

@@ -85,7 +85,7 @@ func (w *world) setAllBack(backups map[*machine]*disk, version uint64, fetchesHe
 		m.crash(w.chance(50))
 		defer m.boot()
 	}
-	w.forgetTruths()
+	w.forgetTruths(func(s *api.Shard) bool { return s.GetId() != w.spared && w.mayLoseWrites(s, machines) })
 	w.fetchesHeldUntil = w.now + fetchesHeld
 	for _, m := range w.machines {
 		if m.parted = 0; backups[m] != nil {
@@ -213,7 +213,7 @@ func (w *world) giveUpIndexShard(c *contest) {
 			lost.Replicas = append(lost.Replicas, m.Replica)
 		}
 	}
-	w.forgetTruths()
+	w.forgetTruths(func(other *api.Shard) bool { return other.GetId() == s.Id })
 	w.truths[s.Id].forked = true
 	w.fetchesHeldUntil = w.now + between(w.schedule, 0, 3*time.Second)
 	w.givingUp = true
@@ -258,16 +258,23 @@ func (m *machine) withoutParted(from *machine, data []byte) []byte {
 	})
 }
 
-// forgetTruths keeps only what is still so after a loss.
-func (w *world) forgetTruths() {
+// mayLoseWrites reports whether some write to a shard can have had all its copies on certain machines.
+func (w *world) mayLoseWrites(s *api.Shard, machines []*machine) bool {
+	among := slices.DeleteFunc(slices.Clone(s.GetMembers()), func(m *api.Member) bool { return !slices.Contains(machines, w.homes[m.Node]) })
+	inFlux := len(s.GetJoining()) > 0 || slices.ContainsFunc(s.GetMembers(), (*api.Member).GetLeaving)
+	return s == nil || inFlux || 2*len(among) > len(s.Members)
+}
+
+// forgetTruths keeps only what is still so after some shards may have lost writes. The others are held to all that they did.
+func (w *world) forgetTruths(lost func(*api.Shard) bool) {
 	w.losses++
 	for id, t := range w.truths {
-		if id == w.spared {
+		if !lost(w.view.Shard(id)) {
 			continue
 		}
 		old := *t
 		*t = *newTruth()
-		t.partial = true
+		t.partial, t.lastLoss = true, w.losses
 		t.altered = old.altered // The verdict on that is applied again.
 		t.leaders = old.leaders
 		maps.DeleteFunc(t.leaders, func(term api.Term, p *process) bool { return term != old.term || !p.alive() })

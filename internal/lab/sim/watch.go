@@ -34,6 +34,8 @@ type truth struct {
 	altered bool
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
+	// lastLoss is the number of the latest disaster in which the shard may have lost writes, or 0.
+	lastLoss int
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
 	forked bool
 	table  *api.Table // as a base shard last logged it
@@ -222,9 +224,18 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
 	losses := w.process.losses
 	return func(reply *wire.Reply) {
-		if w.process.losses != losses && to != w.process.spared { // Every copy of what was noted above may be gone.
+		// Every copy of what was noted above may be gone.
+		lostSince := func(id api.ShardID) bool {
+			t := w.process.truths[id]
+			return t != nil && t.lastLoss > losses
+		}
+		if lostSince(to) {
 			reached, term = 0, 0
-			clear(spanReached)
+		}
+		for i, id := range req.GetAggregate().GetShards() {
+			if lostSince(id) {
+				spanReached[i] = 0
+			}
 		}
 		if read := reply.GetRead(); read != nil {
 			w.process.stats.ReadsChecked++

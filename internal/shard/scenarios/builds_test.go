@@ -243,6 +243,22 @@ func TestAUniqueRebuildRefusesClaimsUntilItIsReady(t *testing.T) {
 	s.signUp("bob", "b@x").succeeds()
 }
 
+// The base shards wait out the old build's leases before they log the new one.
+func TestAUniqueRebuildGrantsNoTakenValueAtAnyTimeAfterItBegins(t *testing.T) {
+	for after := time.Duration(0); after <= 2*wire.SourceLeaseTime; after += wire.SourceLeaseTime / 8 {
+		t.Run(after.String(), func(t *testing.T) {
+			s := begin(t)
+			emails := s.ready(unique("email"))
+			s.signUp("ann", "a@x").succeeds()
+			s.Hold(sent(chunk))
+			emails.rebuild()
+			s.Run(after)
+			code := s.signUp("bob", "a@x").code()
+			s.expect(code == api.Error_INDEX_NOT_READY || code == api.Error_DUPLICATE, "got %v", code)
+		})
+	}
+}
+
 func TestAUniqueRebuildThatIsItselfReplacedGrantsNothing(t *testing.T) {
 	s, next, _ := unscannedEmail(t)
 	s.home("bob").View = s.View() // It goes on claiming at the first rebuild.

@@ -185,6 +185,11 @@ func (sh *Shard) serve(body *wire.Request, from shard.Address, timeout time.Dura
 	sh.offerToFollower(req)
 }
 
+// SubmitToFollower gives a client's request to a follower, which applies each command as it commits.
+func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, respond func(*wire.Reply)) {
+	sh.offerToFollower(sh.newRequest(req, shard.Address{}, timeout, respond))
+}
+
 // newRequest makes a request that ends at its deadline, as the host's do.
 func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })

@@ -208,7 +208,7 @@ func TestNewNodeTakesItsShareAndLittleMore(t *testing.T) {
 		c.Logf("%d copies for a share of %d", copies, share)
 		limit := share + share/5 + 2
 		if len(c.nodes) == 21 {
-			limit += 3 * share // It completes a copyset, so the shards of two nodes that were left over are gathered too.
+			limit += 5 * share / 2 // It completes a copyset, so the shards of two nodes that were left over are gathered too.
 		}
 		if share == 0 || copies > limit {
 			c.Errorf("%d copies for a share of %d", copies, share)
@@ -236,7 +236,7 @@ func TestLostNodeIsRebuiltOnceAndRefilledOnItsReturn(t *testing.T) {
 		limit := held + held/5 + 2
 		if zones := c.plan().zones; len(c.nodes) == 9 && zones == 1 || zones == 5 {
 			// The node's two fellows have its shards already, so they must take their part of the extra load from others.
-			limit += 2*held/(len(c.nodes)-1) + len(quillmart)
+			limit += 9
 		}
 		if copies > limit {
 			c.Errorf("%d copies for %d lost replicas", copies, held)

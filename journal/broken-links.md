@@ -48,5 +48,7 @@ In `chaos` two traps forbid detours with a failpoint. Frames can now overtake ea
   connection's allowance as a stranger. After nine it stopped reading, so no later call could admit the connection, and all hung until it was closed at 10 s. Refusals no longer stop the reading.
 - One schedule of 700 stalled once [absent voters](absent-voters.md) were demoted. A node that had been cut off for 14 s was connected again at the very instant that another was cut off, so it was never promoted.
   That wait is the price of demotion, and going on would be unsafe. The simulation now excuses exactly that case, by what the replicas have applied, and counts it.
+- A follower whose links each worked one way only was in touch with no peer, but still heard its leader (seed 911541 at 1f4dfe0). So it took a login, and held it until its deadline for a base shard's answer that could not come.
+  A node that is cut off now turns reads away whether or not it knows a leader.
 
 **Not covered.** A client that can reach no replica of a shard is not served, though it may reach other nodes. A `status` without the catalog, and a new node's joining, use direct connections only.

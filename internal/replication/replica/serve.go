@@ -89,13 +89,10 @@ func (r *replica) serve(req *shard.Request) {
 	r.expireSoon(req, r.set.Lane.Now())
 }
 
-// avoided reports whether a follower's callers are better off elsewhere: its node is sick and
-// it knows a leader, or it knows none and its node hears no peer.
+// avoided reports whether a follower's callers are better off elsewhere: its node is sick and it knows a leader,
+// or its node is in touch with no peer. It may still know a leader then, over a link that works one way.
 func (r *replica) avoided() bool {
-	if r.leader != 0 {
-		return r.set.Peer(r.set.Self).Sick && !r.set.Peer(r.nodeOf(r.leader)).Down
-	}
-	return r.set.CutOff()
+	return r.set.CutOff() || r.leader != 0 && r.set.Peer(r.set.Self).Sick && !r.set.Peer(r.nodeOf(r.leader)).Down
 }
 
 // serve passes on all but the requests that concern Raft itself.

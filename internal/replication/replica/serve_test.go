@@ -71,3 +71,15 @@ func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) 
 		t.Errorf("%d places are taken after the hang-up", r.open())
 	}
 }
+
+func TestAFollowerThatIsCutOffTakesNoReadAlthoughItHearsItsLeader(t *testing.T) {
+	l := new(sched.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return true }, Lane: l}), reader: holder{}}
+	r.leader, r.sender, r.senderNode = 2, 2, 7
+	var refusal *api.Error
+	r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
+	if refusal.GetCode() != api.Error_NOT_LEADER || refusal.GetLeader() != 7 {
+		t.Errorf("got %v, and not the leader's name", refusal)
+	}
+}

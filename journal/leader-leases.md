@@ -35,6 +35,9 @@ On [27 machines](../bench/results/round-trips.md#on-27-machines) a page's median
 
 **A hand-over** releases the followers, so its leader renounces the lease for the rest of the term: the message may arrive at any later time. If the hand-over fails, the leader makes
 another to any fit follower, since only a new term can have a lease again.
+It does that when a lookup next wants a lease, which on an idle shard may be much later, and costs two changes of leader, during which lag is unknown. Seed 910050 at 1f4dfe0 met that in its audit.
+The first hand-over had failed for no good reason: the word to campaign came in one frame with the commit of a change of the group, and Raft ignores it until that is applied.
+That seed had twelve such campaigns, and has none now that the successor applies first. A hand-over that is lost on the way still has the late cost.
 
 ## The rival: the client asks
 

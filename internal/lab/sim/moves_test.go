@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -53,5 +54,26 @@ func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
 		}
 		behind.stranded = 0
 		w.await("the views to agree", func() bool { return behind.process.host.View().Version == newcomer.process.host.View().Version })
+	}
+}
+
+// A leader that is to leave hands over as soon as its relief is promoted. Raft ignores that on a successor which has yet to apply the change.
+func TestAHandOverRightAfterAChangeOfTheGroupSucceeds(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		var log strings.Builder
+		w.trace.To = &log
+		w.rest()
+		newWorkload(w).createTables()
+		w.rest()
+		leaving := w.machines[0]
+		w.newMachine().boot()
+		w.await("the newcomer to join", func() bool { return len(w.processes()) == len(w.machines) })
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: leaving.String()}}, nil)
+		w.await("the drain", func() bool { return !w.holds(leaving) })
+		w.rest()
+		if n := strings.Count(log.String(), "pending configuration changes"); n > 0 {
+			w.fail("%d hand-overs were ignored", n)
+		}
 	}
 }

@@ -68,6 +68,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if !r.normal() || r.set.stopping {
 			return
 		}
+		r.flush() // Raft ignores this while a change of the group is committed and not applied, and the last one often comes in the same frame.
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
 		fallthrough

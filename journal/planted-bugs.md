@@ -38,3 +38,13 @@ Two were a new trap's own fault: it changed the suspect, and the operator forgot
   though no other machine has rebooted. Probably a new replica was in its node's saved view, but not yet in its log.
 - 1988: two logs of the catalog each lose one entry that the other holds, while the third lacks both. Within 50 ms of its start one of them
   drops its oldest segment, it seems, and with it the entries that it was to lend and those that it had stranded. Nothing holds a segment back while a log waits to be mended.
+
+## A second hunt
+
+All 136 were hunted again on `499483a`, after a day of changes, by someone who had made none of them. 135 were caught, all but two of those within 900 seeds.
+
+| Bug | What had happened | What was done |
+|---|---|---|
+| `unconfirmed-page`, not caught in 1,800 seeds | The overlapping barrier is now only for indexes with `check_on_read`, where leaving it out shows only if a later leader has just spread the value. | Each such page with a token is held to a barrier that passed after it arrived. |
+| `first-run-trusts-itself`, caught by seed 13,544 | It needs a newcomer that is copied before it has any replica, and the copy was made at any time in its first quarter of a second. | Most are now copied as they start. |
+| `follower-denies-owner`, new | The bugs of followers had all been deleted with pages on followers, but a follower still answers a lookup that finds its record. | The bug and a scenario are back. |

@@ -122,11 +122,12 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 	default:
 		c.after(latency(), func() {
 			p.do(func() {
+				arrived := p.now
 				p.host.Submit(k.Shard, t.request.CloneVT(), nil, func(reply *wire.Reply) {
 					reply = reply.CloneVT()
 					p.noteShown(k.Shard, reply)
 					if reply.GetQuery() != nil && t.Via == 0 {
-						p.checkPage(k.Shard, t.request.GetQuery())
+						p.checkPage(k.Shard, t.request.GetQuery(), arrived)
 					}
 					c.after(latency(), func() { k.answer(t, reply) })
 				})

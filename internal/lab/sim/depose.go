@@ -197,9 +197,13 @@ func (t watchedTerm) Barrier(req *shard.Request, done func()) {
 
 // checkPage is called as a page is sent. One with tokens is never relayed, and may have waited for changes. It shows a hidden
 // one wrongly only if its leader was replaced just then, which is too rare to find. So its barrier must be the last thing before it.
-func (p *process) checkPage(id api.ShardID, q *api.QueryRequest) {
-	def, w := p.definitionOf(id), p.replicas[id]
-	if def != nil && w != nil && len(q.Tokens) > 0 && !def.Unique && !def.CheckOnRead && w.barrierAt != p.now {
+// With check_on_read the barrier overlaps the reading, and guards only against a spread that a later leader took, which is as rare.
+func (p *process) checkPage(id api.ShardID, q *api.QueryRequest, arrived time.Duration) {
+	switch def, w := p.definitionOf(id), p.replicas[id]; {
+	case def == nil || w == nil || len(q.Tokens) == 0 || def.Unique:
+	case def.CheckOnRead && w.barrierAt < arrived:
+		p.fail("shard %d sent a page before any barrier had passed", id)
+	case !def.CheckOnRead && w.barrierAt != p.now:
 		p.fail("shard %d sent a page that it had read after its barrier", id)
 	}
 }

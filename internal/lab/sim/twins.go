@@ -57,7 +57,20 @@ func (w *world) cloneNewcomer() {
 	w.suspect = w.newMachine()
 	w.suspect.boot()
 	w.faultsUntil = max(w.faultsUntil, w.now+time.Second)
-	w.inject(w.upTo(time.Second/4), w.cloneAndWake)
+	if w.chance(30) {
+		w.inject(w.upTo(time.Second/4), w.cloneAndWake)
+		return
+	}
+	w.cloneOnceStarted(w.now + time.Second/2)
+}
+
+// cloneOnceStarted strikes as soon as the suspect has joined, since its first replica may come within milliseconds.
+func (w *world) cloneOnceStarted(until time.Duration) {
+	if w.suspect.process != nil {
+		w.inject(0, w.cloneAndWake)
+	} else if w.now < until {
+		w.after(time.Millisecond, func() { w.cloneOnceStarted(until) })
+	}
 }
 
 func (m *machine) swapTwins() {

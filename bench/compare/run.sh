@@ -9,11 +9,11 @@ flags=(--rates "${RATES:-12000,50000}" --duration 20s --clients 64 "${@:2}")
 case $system in
 ledgerline)
   CGO_ENABLED=0 go build -o bin/ledgerline ./cmd/ledgerline
-  exec bin/ledgerline bench sweep "${flags[@]}"
+  exec bin/ledgerline bench sweep --generator-cpus $(($(nproc) * 5 / 32)) "${flags[@]}"
   ;;
 postgres)
   go build -C bench/peers -mod=mod -o ../../bin/peers . # its versions follow the main module's
-  exec bin/peers postgres "${flags[@]}"
+  exec bin/peers postgres --generator-cpus $(($(nproc) * 5 / 32)) "${flags[@]}"
   ;;
 esac
 

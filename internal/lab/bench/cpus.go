@@ -8,15 +8,8 @@ import (
 )
 
 // A thread that wakes on a server's CPU waits there for the server's turn. That wait would be part of
-// every figure, and no application has it. So beside its servers, the generator has CPUs of its own.
-
-// defaultGeneratorCPUs is five of 32, which leaves nine nodes three each. One would be too few, so a small machine is not divided.
-func defaultGeneratorCPUs() int {
-	if n := len(affinity.Usable()) * 5 / 32; n > 1 {
-		return n
-	}
-	return 0
-}
+// every figure, and no application has it. So for a comparison of waits the generator can have CPUs of its own.
+// That is not the default, since five of them fall behind at about 70,000 operations a second.
 
 // DivideCPUs sets the generator's CPUs aside, and returns the rest, to which servers that are
 // started on this machine must be kept. It returns none if they may use any. It precedes DialFloor and Prepare.

@@ -43,7 +43,6 @@ func Defaults() Options {
 	return Options{
 		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole, Clients: 64,
 		Duration: 30 * time.Second, Warmup: 3 * time.Second, Timeout: 5 * time.Second, MaxInFlight: 30_000, Audit: true,
-		GeneratorCPUs: defaultGeneratorCPUs(),
 	}
 }
 

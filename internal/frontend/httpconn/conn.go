@@ -114,10 +114,11 @@ func (c *conn) serve(first *http.Request) bool {
 		if !c.awaitBytes() {
 			return false
 		}
-		// Old clients end a body with a blank line.
-		c.unread = bytes.TrimPrefix(c.unread, []byte("\r\n"))
-		if !c.awaitBytes() {
-			return false
+		// Old clients end a body with a blank line, whose two bytes may come apart.
+		for _, b := range []string{"\r", "\n"} {
+			if c.unread = bytes.TrimPrefix(c.unread, []byte(b)); !c.awaitBytes() {
+				return false
+			}
 		}
 		r, size := c.awaitRequest()
 		if r == nil || c.hungUp.Err() != nil {

@@ -146,7 +146,9 @@ type AlterRequest struct {
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
 	// Random, and the same for every try of one change, so that a late try
 	// cannot undo a later change. The node draws one if it is 0.
-	RequestId     uint64 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// When the id was drawn, in milliseconds since 1970. It tells a new id from one that the catalog has forgotten.
+	RequestMs     int64 `protobuf:"varint,26,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *AlterRequest) GetRevokeApiKey() string {
 func (x *AlterRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AlterRequest) GetRequestMs() int64 {
+	if x != nil {
+		return x.RequestMs
 	}
 	return 0
 }
@@ -2075,7 +2084,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"<\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xb7\x05\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xd6\x05\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -2095,7 +2104,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\x06R\trequestIdB\b\n" +
+	" \x01(\x06R\trequestId\x12\x1d\n" +
+	"\n" +
+	"request_ms\x18\x1a \x01(\x03R\trequestMsB\b\n" +
 	"\x06change\"g\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

@@ -46,6 +46,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	}
 	r := new(AlterRequest)
 	r.RequestId = m.RequestId
+	r.RequestMs = m.RequestMs
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
 	}
@@ -826,6 +827,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		}
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.RequestMs != that.RequestMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2060,6 +2064,13 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.RequestId != 0 {
 		i -= 8
@@ -3895,6 +3906,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 9
 	}
+	if m.RequestMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5261,6 +5275,25 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &AlterRequest_SetReplicas{SetReplicas: v}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestMs", wireType)
+			}
+			m.RequestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,7 +34,7 @@ func (c *Client) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 	}
 	if req.RequestId == 0 {
 		req = req.CloneVT()
-		req.RequestId = rand.Uint64()
+		req.RequestId, req.RequestMs = rand.Uint64(), time.Now().UnixMilli()
 	}
 	var (
 		reply *api.AlterReply

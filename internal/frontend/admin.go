@@ -52,7 +52,7 @@ func (a admin) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRepl
 		return nil, err
 	}
 	for req.RequestId == 0 {
-		req.RequestId = rand.Uint64()
+		req.RequestId, req.RequestMs = rand.Uint64(), time.Now().UnixMilli()
 	}
 	reply, err := a.askCatalog(ctx, alterTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}})
 	// The call may have reached a leader that logged it, before one that refused.

@@ -903,6 +903,7 @@ type AlterOutcome struct {
 	Build api.BuildID `protobuf:"varint,5,opt,name=build,proto3" json:"build,omitempty"`
 	// Of the request, to tell it from another under the same id.
 	Fingerprint   uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	RequestMs     int64  `protobuf:"varint,11,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +980,13 @@ func (x *AlterOutcome) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *AlterOutcome) GetRequestMs() int64 {
+	if x != nil {
+		return x.RequestMs
+	}
+	return 0
+}
+
 // CatalogState is the part of the catalog that is stored with every batch.
 type CatalogState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -986,10 +994,12 @@ type CatalogState struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Last    *LastIds               `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	// How many outcomes were ever recorded.
-	Outcomes      uint64 `protobuf:"varint,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcomes uint64 `protobuf:"varint,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Later than the request id of every outcome that is no longer kept.
+	RememberedFromMs int64  `protobuf:"varint,5,opt,name=remembered_from_ms,json=rememberedFromMs,proto3" json:"remembered_from_ms,omitempty"`
+	Format           uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CatalogState) Reset() {
@@ -1046,6 +1056,13 @@ func (x *CatalogState) GetLast() *LastIds {
 func (x *CatalogState) GetOutcomes() uint64 {
 	if x != nil {
 		return x.Outcomes
+	}
+	return 0
+}
+
+func (x *CatalogState) GetRememberedFromMs() int64 {
+	if x != nil {
+		return x.RememberedFromMs
 	}
 	return 0
 }
@@ -1130,7 +1147,7 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05build\x18\x03 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
 	"\x05shard\x18\x04 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12'\n" +
 	"\areplica\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x17\n" +
-	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\xc3\x01\n" +
+	"\aapi_key\x18\x06 \x01(\rR\x06apiKey\"\xe2\x01\n" +
 	"\fAlterOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -1139,12 +1156,15 @@ const file_internal_wire_catalog_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12!\n" +
 	"\x05build\x18\x05 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12 \n" +
 	"\vfingerprint\x18\n" +
-	" \x01(\x06R\vfingerprint\"\xa4\x01\n" +
+	" \x01(\x06R\vfingerprint\x12\x1d\n" +
+	"\n" +
+	"request_ms\x18\v \x01(\x03R\trequestMs\"\xd2\x01\n" +
 	"\fCatalogState\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
 	"\x04last\x18\x03 \x01(\v2\x18.ledgerline.wire.LastIdsR\x04last\x12\x1a\n" +
-	"\boutcomes\x18\x04 \x01(\x04R\boutcomes\x12\x16\n" +
+	"\boutcomes\x18\x04 \x01(\x04R\boutcomes\x12,\n" +
+	"\x12remembered_from_ms\x18\x05 \x01(\x03R\x10rememberedFromMs\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06formatB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (

@@ -435,6 +435,7 @@ func (m *AlterOutcome) CloneVT() *AlterOutcome {
 	r.Table = m.Table
 	r.Build = m.Build
 	r.Fingerprint = m.Fingerprint
+	r.RequestMs = m.RequestMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -455,6 +456,7 @@ func (m *CatalogState) CloneVT() *CatalogState {
 	r.Version = m.Version
 	r.Last = m.Last.CloneVT()
 	r.Outcomes = m.Outcomes
+	r.RememberedFromMs = m.RememberedFromMs
 	r.Format = m.Format
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1140,6 +1142,9 @@ func (this *AlterOutcome) EqualVT(that *AlterOutcome) bool {
 	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
+	if this.RequestMs != that.RequestMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1166,6 +1171,9 @@ func (this *CatalogState) EqualVT(that *CatalogState) bool {
 		return false
 	}
 	if this.Outcomes != that.Outcomes {
+		return false
+	}
+	if this.RememberedFromMs != that.RememberedFromMs {
 		return false
 	}
 	if this.Format != that.Format {
@@ -2269,6 +2277,11 @@ func (m *AlterOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Fingerprint != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
@@ -2342,6 +2355,11 @@ func (m *CatalogState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RememberedFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RememberedFromMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Outcomes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outcomes))
@@ -2861,6 +2879,9 @@ func (m *AlterOutcome) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 9
 	}
+	if m.RequestMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2883,6 +2904,9 @@ func (m *CatalogState) SizeVT() (n int) {
 	}
 	if m.Outcomes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outcomes))
+	}
+	if m.RememberedFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RememberedFromMs))
 	}
 	if m.Format != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format))
@@ -5336,6 +5360,25 @@ func (m *AlterOutcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestMs", wireType)
+			}
+			m.RequestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5467,6 +5510,25 @@ func (m *CatalogState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Outcomes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RememberedFromMs", wireType)
+			}
+			m.RememberedFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RememberedFromMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,13 +19,14 @@ type change struct {
 	Retry bool `json:"retry"`
 }
 
-// id returns the catalog's request id, or 0 to have one drawn.
-func (c change) id() (uint64, error) {
+// identify gives a request the caller's id. Without one, the node draws one.
+func (c change) identify(req *api.AlterRequest) error {
 	if c.RequestID == "" {
-		return 0, nil
+		return nil
 	}
 	id, err := schema.ParseRequestID([]byte(c.RequestID))
-	return max(schema.Hash(id[:]), 1), err
+	req.RequestId, req.RequestMs = max(schema.Hash(id[:]), 1), id.Millis()
+	return err
 }
 
 type tableBody struct {
@@ -76,12 +77,10 @@ func (s server) dropTable(ctx context.Context, t target, b change) (done, error)
 }
 
 func (s server) alter(ctx context.Context, c change, req *api.AlterRequest) (done, error) {
-	id, err := c.id()
-	if err != nil {
+	if err := c.identify(req); err != nil {
 		return done{}, err
 	}
-	req.RequestId = id
-	_, err = s.backend.Alter(ctx, req)
+	_, err := s.backend.Alter(ctx, req)
 	if err == nil {
 		return done{}, nil
 	}

@@ -21,6 +21,9 @@ const (
 	// explainAfter is how long a caller waits before it is told what for. The
 	// change is no nearer its end for that, and the caller may ask again.
 	explainAfter = 5 * time.Second
+	// maxAlterLead is how far ahead a request id may be. Once forgotten, such an id has others refused until its time.
+	// Changes are few, so it can be generous, and an operator whose clock is wrong can still act.
+	maxAlterLead = 24 * time.Hour
 )
 
 // alter decides a change once for each request id, logs the outcome whatever
@@ -55,7 +58,10 @@ func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
 			outcome = &wire.AlterOutcome{Code: uint32(api.Error_INVALID), Message: "the request id has been used for a different change; give each change an id of its own"}
 		}
 		if outcome == nil {
-			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId(), Fingerprint: fingerprint}
+			outcome = l.refuseUntimely(req)
+		}
+		if outcome == nil {
+			outcome = &wire.AlterOutcome{RequestId: req.GetRequestId(), RequestMs: req.GetRequestMs(), Fingerprint: fingerprint}
 			err := l.decide(e, req, outcome)
 			outcome.Code, outcome.Message = uint32(err.GetCode()), err.GetMessage()
 			if outcome.RequestId != 0 {
@@ -65,6 +71,22 @@ func (l *leader) alter(r *shard.Request, req *api.AlterRequest) {
 		r.Proposed = true
 		l.commit(e, func() { l.conclude(r, req, outcome) })
 	})
+}
+
+// refuseUntimely returns nil if a request id that is not remembered is surely new, and may be remembered.
+func (l *leader) refuseUntimely(req *api.AlterRequest) *wire.AlterOutcome {
+	var why string
+	switch ms := req.GetRequestMs(); {
+	case req.GetRequestId() == 0:
+		return nil
+	case ms < l.machine.rememberedFromMs:
+		why = "is too old to tell whether its change was made; look, and use a new id if it was not"
+	case ms > l.term.ClusterTime().Add(maxAlterLead).UnixMilli():
+		why = "is more than a day ahead of the cluster's time; set the caller's clock"
+	default:
+		return nil
+	}
+	return &wire.AlterOutcome{Code: uint32(api.Error_INVALID), Message: "the request id " + why}
 }
 
 // awaitOrExplain calls then once there is no obstacle. If one lasts, the caller

@@ -73,6 +73,8 @@ type machine struct {
 	// The space keeps outcomes in a ring, of which recorded is the next slot.
 	outcomes map[uint64]*wire.AlterOutcome
 	recorded uint64
+	// Any request id from this time on that has been decided is still in the ring.
+	rememberedFromMs int64
 
 	// touches lists, oldest first, every object changed after version horizon.
 	touches []touch
@@ -92,7 +94,7 @@ func Open(space kv.Space, state []byte, options Options) shard.Machine {
 	options.AwayAfter = max(cmp.Or(options.AwayAfter, DefaultAwayAfter), downAfter)
 	saved := decode[wire.CatalogState](state)
 	m := &machine{
-		options: options, space: space, last: saved.Last, recorded: saved.Outcomes, horizon: saved.Version,
+		options: options, space: space, last: saved.Last, recorded: saved.Outcomes, rememberedFromMs: saved.RememberedFromMs, horizon: saved.Version,
 		outcomes: map[uint64]*wire.AlterOutcome{}, deltas: map[uint64]*api.Delta{},
 	}
 	whole := &api.Delta{Cluster: saved.Cluster, Version: saved.Version, Format: saved.Format}
@@ -122,7 +124,10 @@ func (m *machine) Begin(api.Term) {}
 func (m *machine) Read(shard.Replica) shard.Reader { return shard.NoReader{} }
 
 func (m *machine) State() []byte {
-	return wire.Encode(&wire.CatalogState{Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Outcomes: m.recorded, Format: m.view.Format})
+	return wire.Encode(&wire.CatalogState{
+		Cluster: m.view.Cluster, Version: m.view.Version, Last: m.last, Format: m.view.Format,
+		Outcomes: m.recorded, RememberedFromMs: m.rememberedFromMs,
+	})
 }
 
 func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
@@ -132,7 +137,10 @@ func (m *machine) Apply(command []byte) any {
 	m.last = change.Last
 	for _, o := range change.Outcomes {
 		slot := key(outcomeKey, uint32(m.recorded%maxOutcomes))
-		delete(m.outcomes, decode[wire.AlterOutcome](m.space.Get(slot)).RequestId)
+		if oldest := decode[wire.AlterOutcome](m.space.Get(slot)); oldest.RequestId != 0 {
+			delete(m.outcomes, oldest.RequestId)
+			m.rememberedFromMs = max(m.rememberedFromMs, oldest.RequestMs+1)
+		}
 		m.space.Set(slot, wire.Encode(o))
 		m.outcomes[o.RequestId] = o
 		m.recorded++

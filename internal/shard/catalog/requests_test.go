@@ -48,3 +48,25 @@ func TestATableRefusesTheRequestIDsOfAllThatHadItsNameAndNoLaterOnes(t *testing.
 		w.failOver()
 	}
 }
+
+func TestADropWhoseIDHasBeenForgottenTakesNoLaterTable(t *testing.T) {
+	w := newWorld(t, 3)
+	var ms int64
+	drawn := func(req *wire.CatalogRequest) *wire.CatalogRequest {
+		ms++
+		req.GetAlter().RequestMs = ms
+		return req
+	}
+	w.do(drawn(w.createTable("orders", 2)))
+	drop := drawn(w.dropTable("orders"))
+	w.do(drop)
+	w.do(drawn(w.createTable("orders", 2)))
+	for range maxOutcomes {
+		if err := w.ask(drawn(w.dropTable("missing"))).Error; err.GetCode() != api.Error_NOT_FOUND {
+			t.Fatalf("a new change got %v", err)
+		}
+	}
+	if err := w.ask(drop).Error; err.GetCode() != api.Error_INVALID || w.orders() == nil {
+		t.Fatalf("the late drop got %v", err)
+	}
+}

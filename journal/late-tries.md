@@ -58,3 +58,6 @@ Planted bugs each take one rule away: `reused-id-acknowledged`, `late-first-try-
 `retry-outlives-its-table` and `name-free-too-soon`. The last took 509 schedules to catch, and the others under 60. A schedule also fails if an id is refused without such a reason.
 
 `chaos` reuses ids too, and holds some first tries back until its end. With `--node-flags=--request-retention=30s`, one minute on four nodes found 150 violations in a build without any of this, and 90 s now find none.
+
+Seed 931971 at e428e36 refused an id that was a millisecond old. With results kept for a second, a leader holds back an expiry that would cover the present, but it judged that by what it had applied.
+While its log stalled it logged a minute again and again, and those then expired several epochs at once. It now has one minute in flight at most.

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/checker"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // A retry's refusal is logged, the value is freed, and then a try that is not marked as a retry gets that refusal.
@@ -49,4 +50,34 @@ func TestALoggedRefusalDatesFromTheFirstRetry(t *testing.T) {
 	if checker.History(&w.history, checker.Options{}).Err() == nil {
 		t.Error("a refusal passes though the value was free from the first retry on")
 	}
+}
+
+// The result of an id from a fast clock must not expire before right clocks have passed its time.
+func TestAStalledLogExpiresNoTimeThatIsYetToCome(t *testing.T) {
+	w := plainWorld(t, 1, func(s *settings) { s.retention = time.Second })
+	load := newWorkload(w)
+	load.createTables()
+	w.rest()
+	c, ahead := w.newClient("c"), w.trueTime().Add(7*time.Second)
+	c.timeout = 2 * time.Second
+	write := func(nonce uint64) (shard api.ShardID) {
+		req := load.newWrite(api.WriteRequest_DELETE, orders, fields{"id": int64(1)}, nil)
+		req.RequestId, req.Retry = schema.NewRequestID(ahead, nonce).Bytes(), true
+		done := false
+		c.write(req, func(*api.WriteReply) { done = true })
+		w.await("the write", func() bool { return done })
+		table := w.view.TableNamed(orders)
+		return schema.RecordShard(table, must(schema.WriteKey(table, req)))
+	}
+	shard := write(1)
+	followers := w.othersThan(w.truths[shard].leader().machine)
+	for _, m := range followers {
+		m.stranded = shard
+	}
+	w.sleep(3 * time.Second)
+	for _, m := range followers {
+		m.stranded = 0
+	}
+	w.sleep(2 * time.Second)
+	write(2) // A refusal fails the schedule.
 }

@@ -147,9 +147,10 @@ func (l *leader) expireIdempotencyRecords(now time.Duration) {
 	switch {
 	case l.idempotencyRecords() == 0:
 		l.agedAt = now
+	case l.aging: // Minutes that piled up behind a stalled log would all be judged by the same oldest epoch.
 	case now >= l.agedAt+l.options.Retention/minutesKept && !l.oldestEpochIsAhead():
-		l.agedAt = now
-		l.propose(&wire.BaseCommand{Age: true}, nil)
+		l.agedAt, l.aging = now, true
+		l.propose(&wire.BaseCommand{Age: true}, func(any) { l.aging = false })
 	}
 }
 

@@ -36,8 +36,8 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
-	scanners           []*scanner
-	defining, trimming bool
+	scanners                  []*scanner
+	defining, trimming, aging bool
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration

@@ -52,6 +52,11 @@ That shows only that there is no large cost. All figures are in ms.
 The simulation catches the last of those, and a leader that never demotes. The first two need a coincidence of a few milliseconds, and are held by the model alone.
 It holds with five entries and one campaign (5.2 million states), and with four and two (3.6 million). It has three voters, one leader that logs, and no crash besides the twin.
 
+**And we were wrong once more.** At first two survivors that rebooted together believed each other, and did without the demoted third. One schedule of 2,500 (seed 10557) then revived a group that had long been replaced:
+one disk was set back to before a `give-up`, and the node that had been given up returned. Two backups from the time of the demotion would lose writes in the same way, though the third replica holds them.
+So the demoted voter is asked after all when a majority may be old copies, as in [two old disks](five-replicas.md#two-old-disks). Beside a dead machine, the others must therefore reboot one at a time.
+A schedule (`forgetPromotion`) and a planted bug hold this. The model has only one old disk.
+
 ## Where only an operator can help
 
 The simulation used to give up a lost disk whenever any other machine had rebooted, which could hide a needless wait. It now judges each waiting shard from the disks and from its own faults, and acts only if all are in one of three cases.

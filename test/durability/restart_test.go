@@ -141,10 +141,8 @@ func TestMachinesRebootBesideALostZone(t *testing.T) {
 				l.PowerOff(node)
 			}
 			l.restart(left...)
-			if nodes == 3 {
-				l.write(30)
-			} else if found := l.probe(longEnough); found > 0 {
-				// One of the lost still votes, and it may hold a write that two old disks have forgotten.
+			if found := l.probe(longEnough); found > 0 {
+				// One of the lost may hold a write that two old disks have forgotten, even if they have it as demoted.
 				t.Fatalf("%d reads were answered from disks that nobody vouches for", found)
 			}
 

@@ -2,37 +2,32 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/replica"
 )
 
-// rebootBesideLost follows an act that has lost a machine for good. Once that has been absent for long, any others may reboot, and need no operator.
+// rebootBesideLost follows an act that has lost a machine for good. Once that has been absent for long,
+// any others may reboot in turn, and need no operator. If they reboot together, the operator may act only for a shard of which they are a majority.
 func (w *world) rebootBesideLost() bool {
 	w.sleep(cmp.Or(w.absentAfter, replica.DefaultAbsentAfter))
 	w.rest()
 	w.stats.RebootsBesideLost++
+	together := w.chance(30)
+	w.rebooted = nil
 	for _, p := range w.processes() {
 		if w.chance(60) {
 			p.machine.crash(true)
 			p.machine.boot()
-			if w.rebooted = nil; w.shardLacksTwo() {
-				w.rest() // Only one of the two is demoted. The other and two old disks may have been a majority.
+			if !together {
+				w.rebooted = nil // This excuses nothing.
+				w.rest()
 			}
 		}
 	}
-	w.rebooted = nil // These excuse nothing.
 	w.sleep(healthyLag)
 	return w.settle("after reboots beside a lost machine")
-}
-
-// shardLacksTwo reports whether some shard has two members on lost machines.
-func (w *world) shardLacksTwo() bool {
-	return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
-		return len(slices.DeleteFunc(slices.Clone(s.Members), w.runs)) >= 2
-	})
 }
 
 // forgetAfterReturn has a demoted voter come back. Of some shards that the suspect leads, the third replica has logged the promotion

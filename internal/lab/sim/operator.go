@@ -100,6 +100,9 @@ func (w *world) excuse(shard api.ShardID) *int {
 	if newest.Unsealed {
 		fewest = min(fewest, len(voters)-1)
 	}
+	if mayBeOld > fewest/2 { // Together they may have forgotten that the demoted voter was promoted again.
+		voters = append(voters, membership.Find(newest.Voters, newest.Demoted))
+	}
 	voters = append(voters, newest.Removed)
 	for _, change := range pending {
 		if kindOf(change) == membership.Promote {

@@ -29,6 +29,8 @@ func (w *world) maybeDisaster(load *workload) {
 		strike = w.giveUpIndexShard
 	case n >= 75 && w.view.MostReplicas() == api.MaxReplicas:
 		strike = w.restoreTwoOfFive
+	case n >= 75 && 0 < w.absentAfter && w.absentAfter < time.Second:
+		strike = w.forgetPromotion
 	case n >= 30 && n < 45:
 		strike = w.forgetSpread
 	case n >= 45 && len(w.machines) > 4:
@@ -246,6 +248,31 @@ func (w *world) restoreTwoOfFive(*contest) {
 	w.spared = s.Id
 	w.note("shard %d must lose nothing", s.Id)
 	w.setAllBack(backups, version, 0, absent)
+}
+
+// forgetPromotion copies the disks of two of a shard's three replicas while the third is demoted. That returns, and is needed for every write
+// from then on. The two are then set back while it is down. It has all that they forget, so this shard must lose nothing.
+func (w *world) forgetPromotion(*contest) {
+	s := oneOf(w.schedule, w.view.Shards()...)
+	t, version := w.truths[s.Id], w.view.Version
+	if len(s.Members) != api.DefaultReplicas || s.Kind == api.Shard_CATALOG || t.leader() == nil {
+		return
+	}
+	leader := t.leader().machine
+	others := slices.DeleteFunc(w.holders(s.Id), func(m *machine) bool { return m == leader })
+	returner, third := others[0], others[1]
+	returner.crash(false)
+	w.sleep(time.Second)
+	backups := map[*machine]*disk{leader: leader.copyDisk(), third: third.copyDisk()}
+	returner.boot()
+	w.sleep(time.Second)
+	w.rest()
+	third.parted = s.Id
+	defer func() { third.parted, w.spared = 0, 0 }()
+	w.sleep(2 * time.Second)
+	w.spared = s.Id
+	w.note("shard %d must lose nothing", s.Id)
+	w.setAllBack(backups, version, 0, returner)
 }
 
 // withoutParted takes from a frame what passes between a parted replica and its fellows.

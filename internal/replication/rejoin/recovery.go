@@ -63,7 +63,7 @@ func (s *State) Answered(a *wire.RejoinAnswer, f Facts) {
 	}
 	delete(r.discounted, a.From)
 	switch earlier := r.answers[a.From]; {
-	case earlier == nil, a.Current && !earlier.Current && s.spareAnswers(f) > 0:
+	case earlier == nil, a.Current && !earlier.Current && (s.spareAnswers(f) > 0 || s.phase == Recovering && s.NewestGroup(f).GetDemoted() != 0):
 		r.answers[a.From] = a
 	case reported(a).Before(reported(earlier)):
 		// The entry that was reported may have been lost since, so the lowest is kept, if it says enough.
@@ -321,7 +321,11 @@ func (s *State) voters(f Facts) (others []*api.Member) {
 	if len(voters) == 0 {
 		voters = f.Plan.GetMembers()
 	}
-	for _, v := range voters {
+	asked := voters
+	if s.mayHaveForgottenPromotion(group) {
+		asked = group.Voters
+	}
+	for _, v := range asked {
 		add(v, group.PlacementVersion)
 		for _, p := range s.recovery.changes[v.Replica].Promoted {
 			add(p.Member, p.PlacementVersion)
@@ -333,6 +337,21 @@ func (s *State) voters(f Facts) (others []*api.Member) {
 		others = s.union(others, m)
 	}
 	return others
+}
+
+// mayHaveForgottenPromotion reports whether a demoted voter must be asked after all. A majority that may all be
+// old copies may have promoted it again, or have been given up in its presence, and only it would remember.
+func (s *State) mayHaveForgottenPromotion(group *wire.Group) bool {
+	if group.GetDemoted() == 0 || s.recovery == nil {
+		return false
+	}
+	doubtful := 0
+	for _, v := range group.Voting() {
+		if a := s.recovery.answers[v.Replica]; a != nil && !a.Current || v.Replica == s.self && !s.recovery.Current {
+			doubtful++
+		}
+	}
+	return doubtful > len(group.Voting())/2
 }
 
 // dropped reports whether the catalog has dropped a member since the version by which it was one.

@@ -8,7 +8,8 @@
 //     other voters to record that and to say where they stand. It needs so many answers that every
 //     majority which it was ever part of has a member among them: both of two, or three of four.
 //     Three are enough only if none of those may be an old copy too.
-//     A voter that the others have demoted for its absence is in no majority, and need not answer.
+//     A voter that the others have demoted for its absence is in no majority, and need not answer,
+//     unless a majority may be old copies, which may have forgotten its promotion.
 //  2. Catching up. It enters the highest term reported, as if it had voted in it. It takes
 //     entries, but does not campaign or serve, and votes only for a log that reaches the recovery
 //     target: the latest entry reported.

@@ -215,3 +215,12 @@ A third review read the pledges, before any long run. These were found by argume
 | An index leader counted the time without a majority as backlog. | After an outage of half a second, a nearly idle cluster answered `overloaded`: 3 runs of 10, and 0 of 10 after the fix. | Time in which the log does not move is left out. | `TestWithOneNodeGoneTheOthersCanRestart` |
 | Peers' frames counted towards the queue that justifies refusing clients, and any late change as an index's backlog. | Twenty clients got `overloaded` on two busy cores with the race detector. | Few waiting clients, or few changes, are never overload. | The whole package, on such a machine |
 | When all nodes stopped together, each waited 5 s to hand over to the others. | A test of six restarts took 38 s, and now takes 3. | A node waits only while some other voter is up and staying. | Nothing: tests do not assert speed |
+
+## A history that forks
+
+**Not mended.** An independent check found it on real processes. With three nodes: give c up, copy the disks of a and b, let c return and be filled, write, kill c, and set a and b back as after a reboot. Then start c and write again.
+After one `kill -9` of b, 9 of 30 of the last writes were gone for good. Three tries of four gave wrong answers, one of them without the kill. The cluster had not healed after 145 s.
+
+The first guess was that the restored catalog gives out c's replica ids again. But random ids did not help. The present guess, unproved, is that c keeps its old replicas because its copy of the catalog is later than the restored one,
+and that Raft then grants such a stranger a vote because its log is later. If so, a voter must refuse a candidate whose group is not an extension of its own, and nodes must compare the catalog's history and not only its version.
+The simulation misses it because it never restores a majority across a change of the catalog (`setAllBack`).

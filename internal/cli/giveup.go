@@ -14,7 +14,8 @@ const giveUpRisk = `Declares nodes lost for good, so that their shards go on wit
 left. ` + "`ledgerline status`" + ` gives this command when a shard needs it, in two cases.
 
 A machine that has rebooted cannot tell whether its disk is the latest, so it asks
-the others, and waits if one has only just gone. So does a shard that has lost a
+the others. It waits if one has only just gone, or if one is missing after they
+have rebooted together. So does a shard that has lost a
 node while another was long absent. If the disks that are left are those that the
 nodes stopped with, giving up the missing node loses nothing.
 

@@ -22,6 +22,9 @@ func (w *world) rebootBesideLost() bool {
 			p.machine.boot()
 			if !together {
 				w.rebooted = nil // This excuses nothing.
+				if !w.settle("after reboots beside a lost machine") {
+					return false
+				}
 				w.rest()
 			}
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A node that has long been gone is not needed. One that went with the power may be all that is left of a write, if two disks are old copies.
-func TestFiveReplicasComeBackFromAPowerCutWithoutOneNodeOnlyIfItHadGoneBefore(t *testing.T) {
+// The missing node may be all that is left of a write, if the other disks are old copies. That is so even if they have it as demoted.
+func TestFiveReplicasWaitAfterAPowerCutForANodeThatIsMissing(t *testing.T) {
 	for seed := range uint64(6) {
 		w, goneBefore := plainWorld(t, seed), seed < 3
 		for len(w.machines) < api.MaxReplicas {
@@ -41,14 +41,12 @@ func TestFiveReplicasComeBackFromAPowerCutWithoutOneNodeOnlyIfItHadGoneBefore(t 
 			m.boot()
 		}
 		load.stopped = true
-		if !goneBefore {
-			elections := len(w.truths[api.CatalogShard].leaders)
-			if w.sleep(5 * time.Second); len(w.truths[api.CatalogShard].leaders) > elections {
-				w.fail("the catalog has gone on without %s", absent)
-			}
-			absent.held--
-			absent.boot()
+		elections := len(w.truths[api.CatalogShard].leaders)
+		if w.sleep(5 * time.Second); len(w.truths[api.CatalogShard].leaders) > elections {
+			w.fail("the catalog has gone on without %s", absent)
 		}
+		absent.held--
+		absent.boot()
 		w.settle("after the power cut")
 	}
 }

@@ -21,9 +21,8 @@ const (
 	// explainAfter is how long a caller waits before it is told what for. The
 	// change is no nearer its end for that, and the caller may ask again.
 	explainAfter = 5 * time.Second
-	// maxAlterLead is how far ahead a request id may be. Once forgotten, such an id has others refused until its time.
-	// Changes are few, so it can be generous, and an operator whose clock is wrong can still act.
-	maxAlterLead = 24 * time.Hour
+	// maxAlterLead is how far ahead a request id may be. If a flood of changes has such an id forgotten, others are refused until its time.
+	maxAlterLead = time.Minute
 )
 
 // alter decides a change once for each request id, logs the outcome whatever
@@ -82,7 +81,7 @@ func (l *leader) refuseUntimely(req *api.AlterRequest) *wire.AlterOutcome {
 	case ms < l.machine.rememberedFromMs:
 		why = "is too old to tell whether its change was made; look, and use a new id if it was not"
 	case ms > l.term.ClusterTime().Add(maxAlterLead).UnixMilli():
-		why = "is more than a day ahead of the cluster's time; set the caller's clock"
+		why = "is more than a minute ahead of the cluster's time; set the caller's clock"
 	default:
 		return nil
 	}

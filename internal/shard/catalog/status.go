@@ -68,7 +68,7 @@ func (c census) indexStatus(view *topology.View, t *api.Table, x *api.Index) *ap
 	lag, lagKnown := uint32(0), len(reports) > 0
 	for _, r := range reports {
 		index := r.GetIndex()
-		lag, lagKnown = max(lag, index.GetLagMs()), lagKnown && index != nil && index.LagMs != nil
+		lag, lagKnown = max(lag, index.GetLagMs()), lagKnown && index != nil && index.LagMs != nil && !index.Lost
 		status.Intents += index.GetIntents()
 		status.Changes = append(status.Changes, index.GetChanges())
 	}

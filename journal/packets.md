@@ -68,6 +68,22 @@ Not built. We estimated it by giving nine machines 18 base shards instead of 300
 The lookups' p99 hardly moved (12.8 against 14.5 ms), and more writes were refused (9,600 against 2,900). A fifth of the CPU is much, but a group is also our unit of moving, rebuilding and leading, and one group runs on one lane.
 **So shards stay Raft groups,** and resharding should get most of that gain by letting a table begin with few shards and split them as it grows.
 
+## The result
+
+On 27 noisy machines at 100,000 a second, as the median of three runs in turn, with the worst in brackets ([series h](../bench/results/packets.md#the-result)).
+
+| | The skeleton | 7519856 | 5257f64 | Times the skeleton | Goal |
+|---|--:|--:|--:|--:|--:|
+| Slower lookup's p99, ms | 13.0 (13.6) | 40.2 (40.2) | 17.0 (17.3) | 1.3 | 1.5 |
+| Create's p99 | 19.0 (27.1) | 81.9 (failed) | 35.1 (37.1) | 1.8 | 2 |
+| Close's p99 | 19.8 (27.7) | 115 (failed) | 47.9 (52.2) | **2.4** | 2 |
+| Sign-up's p99 | 25.1 (36.5) | 126 (failed) | 68.6 (73.2) | **2.7** | 2 |
+| Packets | 7.8 | 18.4 | 10.9 | **1.4** | 1.2 |
+| Machine's CPU | 33% | 54% | 45% | **1.4** | 1.3 |
+| Failed, of 1.5 million | | 6,219 (11,397) | 0 | | |
+
+A fourth run of ours had only 13 of its 16 generators, and is left out: its lookups' p99 was 18.4. The skeleton overlaps a claim or a mark with its commit, and we do not, which is most of the gap in closes and sign-ups.
+
 ## Wrong guesses
 
 - We expected the process's CPU to fall with the packets. It fell from 208 µs to 190, while the machine's fell from 55% to 46%. The profile is flat: a third is system calls, and no function of ours has over half a percent to itself.

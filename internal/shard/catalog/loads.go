@@ -16,8 +16,8 @@ const (
 	weighInterval = time.Second
 	// The record is far out if it misjudges a node's part of all load by this much of the mean node's.
 	misjudgedBy = 0.2
-	// So many comparisons span more than two of the windows in which leaders measure, so that a burst does nothing.
-	misjudgedTimes = 10
+	// So many comparisons take two minutes. A placement that suits a short import is far worse for what follows than an even one.
+	misjudgedTimes = 120
 	// leastMisjudged is in requests and commands a second, and is about a hundredth of what a core can do.
 	leastMisjudged = 200
 )

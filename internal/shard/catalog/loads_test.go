@@ -40,22 +40,22 @@ func TestLeadersFollowALastingShiftOfLoadAndNothingElse(t *testing.T) {
 	}
 
 	report(500, 500)
-	unmoved("an even load", 30*time.Second)
+	unmoved("an even load", 3*time.Minute)
 	report(500, 10_000)
-	unmoved("a burst", 6*time.Second)
+	unmoved("a short import", time.Minute)
 	report(500, 500)
 	unmoved("a burst", 10*time.Second)
 
 	report(500, 10_000)
 	w.until("the hot shard has a node to itself", func() bool { return besideHot() == 0 })
 	w.run(5 * time.Second)
-	unmoved("noise", time.Minute)
+	unmoved("noise", 3*time.Minute)
 	report(1500, 30_000)
-	unmoved("more of the same traffic", 20*time.Second)
+	unmoved("more of the same traffic", 3*time.Minute)
 	report(0, 3)
-	unmoved("a quiet time", 20*time.Second)
+	unmoved("a quiet time", 3*time.Minute)
 	w.failOver()
-	unmoved("a new leader", 20*time.Second)
+	unmoved("a new leader", 3*time.Minute)
 
 	report(500, 500)
 	w.until("the node takes leaderships again", func() bool { return besideHot() >= 7 })

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // copyPart puts a copy of one part of a directory, such as its log, in the place of a node's own.
@@ -69,18 +71,34 @@ func TestTwoLogsThatLoseTheirEndsAcrossAReboot(t *testing.T) {
 
 // The writes were on A and B. A is set back, and B loses its state but knows how much was committed.
 func TestADamagedDiskDoesNotVouchForAnOldOne(t *testing.T) {
-	l := newLab(t, 3, largeNote, smallLog...)
-	l.write(300)
-	l.awaitStatus(healthy)
-	l.Kill(c)
-	restore := copyStopped(l)
-	l.write(100)
-	l.PowerOff(a)
-	l.Terminate(b)
-	restore()
-	must(t, os.RemoveAll(filepath.Join(l.Nodes()[b].Dir, "data")))
+	// After few writes B's log may still reach back to the end of A's, and then the two together have them all.
+	for name, variant := range map[string]struct {
+		writes  int
+		mayMend bool
+	}{"few writes": {100, true}, "more than the log keeps": {800, false}} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 3, largeNote, smallLog...)
+			l.write(300)
+			l.awaitStatus(healthy)
+			l.Kill(c)
+			restore := copyStopped(l)
+			l.write(variant.writes)
+			l.PowerOff(a)
+			l.Terminate(b)
+			restore()
+			must(t, os.RemoveAll(filepath.Join(l.Nodes()[b].Dir, "data")))
 
-	l.restart(a, b, c)
-	l.probe(longEnough)
-	l.awaitStatus(asksToGiveUp("n2"))
+			l.restart(a, b, c)
+			l.probe(longEnough)
+			status := l.awaitStatus(func(status *api.StatusReply) error {
+				if variant.mayMend && healthy(status) == nil {
+					return nil
+				}
+				return asksToGiveUp("n2")(status)
+			})
+			if healthy(status) == nil {
+				l.verify()
+			}
+		})
+	}
 }

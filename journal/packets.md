@@ -56,7 +56,7 @@ The machines count about 4.5 packets for each write, since their traffic goes th
 A parked goroutine costs two threads and the runtime's scheduler to wake. The loop now waits in the kernel while its sleeps are short, and parks otherwise (ba6f826).
 Always parking cost 214 µs an operation, against 190 to 198. Doing without the naps of a busy loop changed nothing that we could measure, so they stay.
 
-Group commit made turns longer, and the loop gave any lane whose turns took over 0.3 ms to another thread. Lookups interrupt a turn anyway, so the loop now takes turns of up to 1 ms itself.
+Group commit made turns longer, and the loop gave any lane whose turns took over 0.3 ms to another thread. Lookups interrupt a turn anyway, so the loop now takes turns of up to 1 ms itself (fb7f29d, whose parent has 0.3 ms). The trials of 3 ms and of PGO changed only that constant or a build flag, and were not committed.
 Twice in turn on 27 noisy machines, that cost 225 and 225 µs an operation instead of 244 and 249, and a third less time waiting for a core. The waits differed by less than the noise.
 With 3 ms, nine full machines saved 17%, but their writes' median rose by half, since one core then did the work of two.
 

@@ -15,7 +15,7 @@
 //	forged.go    the messages that Raft is given although no peer sent them
 //	election.go  when to campaign; idle shards are silent
 //	term.go      leading: proposals, heartbeats, and how the followers are doing
-//	gather.go    proposing for all of a busy node's shards together
+//	groupcommit.go  proposing for all of a busy node's shards together
 //	barrier.go   making sure that a leader still leads, for reads: ReadIndex, and the leader lease
 //	terms.go     a follower's part in both, off the lane
 //	serve.go     requests, their deadlines, and who answers them

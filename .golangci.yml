@@ -1,5 +1,8 @@
 version: "2"
 
+run:
+  allow-serial-runners: true # Wait for another checkout's run instead of failing.
+
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:

@@ -4,7 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-all=(generated lint models fuzz simulation tests python openapi)
+all=(generated lint models fuzz simulation tests python dynamodb openapi)
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
   local before
@@ -43,7 +44,7 @@ check_planted() {
 
 # Many tests start clusters of processes, so few packages run at once on a small machine.
 check_tests() {
-  go test -race -timeout 30m -p "$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4))" ./...
+  go test -race -timeout 30m -p $(((cores + 3) / 4)) ./...
 }
 
 # Puts a Python on the path that has the tools, and the client as a user would install it.
@@ -59,16 +60,49 @@ check_python() {
   tools/with-cluster python -m unittest discover clients/python/tests
 }
 
+check_dynamodb() {
+  use_python
+  tools/with-cluster python -m unittest discover test/dynamodb
+}
+
 check_openapi() {
   use_python
   tools/with-cluster test/openapi/check
 }
 
-(($#)) || set -- "${all[@]}"
+run() {
+  echo "=== $1"
+  SECONDS=0
+  "check_$1"
+  echo "=== $1 passed in ${SECONDS}s"
+}
+
+# For checks that wait for no clock, and cannot each use a large machine. Each one's output is shown when it has ended.
+run_side_by_side() {
+  local logs name pids=() failed=0
+  logs=$(mktemp -d)
+  for name; do
+    run "$name" >"$logs/$name" 2>&1 &
+    pids+=($!)
+  done
+  for name; do
+    wait "${pids[0]}" || failed=1
+    pids=("${pids[@]:1}")
+    cat "$logs/$name"
+  done
+  rm -r "$logs"
+  return $failed
+}
+
 for name; do
   declare -F "check_$name" >/dev/null || { echo "no check named $name; there are: ${all[*]} planted" >&2; exit 2; }
-  echo "=== $name"
-  SECONDS=0
-  "check_$name"
-  echo "=== $name passed in ${SECONDS}s"
+done
+whole=$(($# == 0 && cores >= 8))
+(($#)) || set -- "${all[@]}"
+for name; do
+  case $whole/$name in
+  1/models) run_side_by_side models fuzz simulation ;;
+  1/fuzz | 1/simulation) ;;
+  *) run "$name" ;;
+  esac
 done

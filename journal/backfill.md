@@ -126,7 +126,8 @@ At 10,000 a second those nodes built 24,000 and 170,000 rows a second in two run
 | 25,000 | 462,000 | 2.9, 6.4 | 18, 29 |
 | 50,000, which is beyond that machine's capacity | 182,000 | 23, 27 | 38, 40 |
 
-So at about half of capacity it builds twice as fast as was asked, and **misses the limit of 1.5 on the lookups' p99**, at 2.2. A smaller allowance should trade the one for the other, and has yet to be measured on a quiet machine.
+So at about half of capacity it builds twice as fast as was asked, and **misses the limit of 1.5 on the lookups' p99**, at 2.2. We expected a smaller allowance to trade the one for the other, and it does not. With a third of it (ab3a4c2), a build
+at 30,000 a second made 104,000 rows a second and the ratio was still 1.84 ([the run](../bench/results/real-data.md#builds)), so we kept the old one. The tail seems to follow the size of each burst, and not how often they come: smaller parts are the next thing to try.
 
 **Sharing the scan saves less than we thought.** Reading and making the entries is a ninth of a build's CPU. Three fifths go to the three replicas' memtables, flushes and compactions: each source's entries fall between those of all the others, so
 nearly every insert misses the CPU's cache.

@@ -216,11 +216,100 @@ A third review read the pledges, before any long run. These were found by argume
 | Peers' frames counted towards the queue that justifies refusing clients, and any late change as an index's backlog. | Twenty clients got `overloaded` on two busy cores with the race detector. | Few waiting clients, or few changes, are never overload. | The whole package, on such a machine |
 | When all nodes stopped together, each waited 5 s to hand over to the others. | A test of six restarts took 38 s, and now takes 3. | A node waits only while some other voter is up and staying. | Nothing: tests do not assert speed |
 
+## Found where two features meet
+
+A second recorder and checker, written from the documents, found nothing under faults. These came from reading the code for what no test does, and each then showed on healthy processes.
+
+| Bug | Cause | Fix | Held by |
+|---|---|---|---|
+| A restore reported success, and its table served 0 of 200,000 records. | A restore takes a table's first index for the sign that it is loaded. An application that makes sure of its indexes at start-up gave that sign too. | Until a table serves, the catalog takes a new index only from its restore. | `TestBackup/crashes` |
+| After expiry was ended, 794 of 1,200 records that were written later were deleted. | The catalog answered before the shards had the change. A delete that was under way also began again under the new definition. | The answer waits until every shard has logged it, and such a delete ends with its field. | `TestAChangeOfExpiryIsAnsweredOnlyOnceEveryShardHasIt`, `TestAnExpiryThatWaitsBehindAWriteEndsWithItsField` |
+| A late try of an SDK's `DeleteTable` dropped the next table of that name. | Only writes of items got an id from their call. | Changes to the catalog get one too. | `TestTheGoSDK` |
+| With `--request-retention 20s`, an SDK's increment that lay 45 s in a frozen node counted twice. | A signature was good for two minutes, however soon results expired. | That time shrinks with the retention. To keep stamped results for longer would have taken a second set of epochs. | `TestATryIsTakenOnlyNearTheTimeOfItsSigning` |
+| A late try of `CreateTable` made a deleted table again. | Its tries differed in the time of creation, and so in their ids. | That time is no part of the fingerprint. | `TestTheGoSDK` |
+| A `DeleteTable` that had been told "no such table" dropped a later one. | The node refused the retry by itself, so the catalog took the late first try for new. | A retry that finds no table goes to the catalog all the same. | `TestTheGoSDK` |
+| A table that was made during a backup's round was missing from its cut, in silence. | The tables were listed before the cut's time was chosen. | They are listed again afterwards, and the round begins again if there is a new one. | `TestBackup/newcomer` |
+| A second `backup` of a dozen tables to the same place failed. | Every table had lost its place, and each of a round's eight restarts stopped at the first that it found. | A table that has lost its place does not stop the reading of the others. | `TestBackup/many` |
+
+**Not mended.** A node refuses some other changes by itself, such as the deletion of a protected table, or of an index that is not there. If it refuses a retry so, a first try that comes later may still take effect.
+
 ## A history that forks
 
-**Not mended.** An independent check found it on real processes. With three nodes: give c up, copy the disks of a and b, let c return and be filled, write, kill c, and set a and b back as after a reboot. Then start c and write again.
+An independent check found it on real processes, and `ccda2fe` mended it. With three nodes: give c up, copy the disks of a and b, let c return and be filled, write, kill c, and set a and b back as after a reboot. Then start c and write again.
 After one `kill -9` of b, 9 of 30 of the last writes were gone for good. Three tries of four gave wrong answers, one of them without the kill. The cluster had not healed after 145 s.
 
-The first guess was that the restored catalog gives out c's replica ids again. But random ids did not help. The present guess, unproved, is that c keeps its old replicas because its copy of the catalog is later than the restored one,
-and that Raft then grants such a stranger a vote because its log is later. If so, a voter must refuse a candidate whose group is not an extension of its own, and nodes must compare the catalog's history and not only its version.
-The simulation misses it because it never restores a majority across a change of the catalog (`setAllBack`).
+**Why it was missed.** The simulation called a restore off whenever the catalog had changed since the backups (`setAllBack`). One schedule in five now ends with just such a restore (`forks.go`).
+
+**The cause** had two parts.
+
+1. Two rebooted disks must believe each other, since that is how a power cut looks. They asked only the voters that *they* knew. But they had forgotten who the voters were, so they did not ask c even if it was running.
+2. Copies of the catalog were compared by version alone. The restored catalog went on from an earlier version, so c's copy, replicas and terms passed for a later part of the same history. Only a give-up had ever marked a branch.
+
+The planted bugs show each part alone. Without the fence (`lost-branch-not-fenced`) or the new timeline (`restore-begins-no-timeline`), a node of the lost branch leads a shard. If old disks go by their own catalog (`old-disks-need-no-catalog`),
+a shard elects a leader that lacks what a survivor has. Each shows in the first schedule.
+
+| Option | Verdict |
+|---|---|
+| Draw replica ids at random | Tried, and the writes were still lost. Ids now jump all the same. |
+| A voter refuses a candidate whose group does not extend its own | Not built. It guards one shard's votes, while the catalog, give-ups and requests between shards would still cross. |
+| Tell operators to empty every node that joined since the backups | It is what the documents said for a while. That is an assumption, and it destroys the only copy. |
+| Wait for every node that the backups list, also one that was given up | Not built. A given-up machine may never return, so each power cut would need an operator again. And a newcomer is not listed at all. |
+| **Ask every holder, listen for others, and fence by timeline** (chosen) | See [the design](../docs/design.md#a-majority-of-old-disks). It [later](#what-an-audit-of-the-tests-found) came to ask listed nodes without replicas too. Timelines replace the catalog's list of eras, and the transport's own check for forks. |
+
+**What it costs.** A catalog whose majority has rebooted listens for 1.2 s, and the shards in doubt wait for it. After a power cut, a machine that stays down used to stop only its own shards, and now stops all until it is given up.
+Each frame is nine bytes longer once there is a timeline.
+
+**Wrong guesses.** We first blamed replica ids that were given out twice. We then wrote that no rule could save the writes that only c holds. That is true only while c is down and the backups have no trace of it, or list it as given up or drained
+([the two histories](../docs/promises.md#restoring-several-machines)). We also took it for a flaw of shards with two members, but any move will do: `forgetMove` drains a machine, and sets the old three back.
+
+## What an audit of the tests found
+
+Someone who had written none of it read every change to an existing test, replayed seeds that had failed and then passed, and played 1,500 new ones. Four of those failed.
+A seed plays differently after almost any change, so one that passes again proves nothing. Each mended failure has a script of its own.
+
+| What went wrong | How it showed | The remedy | Held by |
+|---|---|---|---|
+| A replica was demoted and promoted again, and later the other two were given up. Each start replayed the demotion, and Raft panicked with "removed all voters". | Seed 217 at `06e0190`. It passed later only because the schedule had changed. | Raft is given the members that it would start with, and not the logged change. | `TestTheLastVoterStartsWithItsOwnDemotionInItsLog` |
+| A learner alone had acknowledged writes. After a restore its shard waited for an operator, who could only accept their loss. After a give-up it rejected its leader for ever. | The simulation had been taught to play that operator. Seed 64162 showed the second. | Recovering voters fetch the learner's state and log. The excuse is gone. | One schedule in 30; `TestALastVoterFetchesWhatOnlyALearnerHas` |
+| A leader whose node had just started took a dead, demoted voter for alive, and promoted it. The next reboot then waited for the dead one. | Seed 900767. | A promotion needs a heartbeat. | `TestALeaderThatHasJustStartedPromotesNoAbsentVoter` |
+| A restored catalog's leader ended its guard before it had saved the view with the new timeline. It restarted, took the lost branch's copy, and was cut off from its partner for good. | Seed 900106. | The stored guard ends once that view is saved. | `TestACatalogThatRestartsAsItsTimelineBeginsTakesNoCopyFromTheLostBranch` |
+| Two of three were given up. The survivor had missed a move, and asked a deleted replica for its vote for ever, with no word in `status`. | Seed 55, once the changes above had shifted it. | A give-up that leaves no majority also takes the voters that the catalog has dropped. | `TestAGiveUpThatLeavesNoMajorityTakesTheDroppedVotersToo` |
+| A calm schedule demanded an instant without any intent while its clients wrote. | Seed 900787: the intents came and went on seven shards. | The test was wrong. It now demands all else under load, and no intent once the clients have paused. | |
+
+Seed 901011 was mended later, [in part](#a-shard-that-had-moved-wholly).
+
+**Not mended:** seed 911686 at `00245ef`. A newcomer had made replicas by version 19 of the catalog, and had saved only version 15 when it crashed. It brought 15 to the canvass, so the new timeline began there.
+Since 15 listed it as a holder, it followed that timeline, and deleted the later replicas as unlisted. Setting its store aside would have kept the bytes, but lost writes that a running node had.
+The remedy is for a node to make a replica only once its saved copy lists it. We built that, and it passed its script, but two other tests then failed, so it is not in.
+`TestARebuildThatIsTooSlowDoesNotFillTheDisk` found a leader with 2.03 times its shard, where 2 is allowed. And in seed 123, `damageBesideTarget` took a rebooted node to have logged recovery targets for shards that it had yet to hear of.
+
+**A listed node without replicas was not waited for.** It may have come back since the backups, and taken writes. We had chosen that, so that a machine which died long ago would not hold up a power cut, but it lost writes that could be saved.
+The canvass now waits for every listed node that no operator has given up or drained (`canvass_test.go`). [What remains](../docs/promises.md#restoring-several-machines) is a machine that the backups do not list, or list with such a word.
+
+The simulation's operator changed with that. It may give up a dead node without replicas, but only for the catalog, and only if most of that has rebooted (seeds 52, 60 and 128 waited, as they now should).
+`TestAChildWhoseParentsAreGoneWaitsForTheOperator` failed 1 run of 18 before these changes, and 5 of 22 with them and the remedy above. It could cut the power before the fourth node had saved the parents' removal,
+and the cluster then finished the split again and rightly asked for nothing. It now waits for that save, and demands the same as before.
+
+**What the fetch leaves out.** If a voter's log has gone another way than the learner's beyond what that has applied, it keeps its own, and the learner's further entries are lost.
+
+## A shard that had moved wholly
+
+Seed 901011 restored machines beside a running newcomer, which brought the later catalog. One shard's three replicas had all moved since the backups. The restored ones were deleted as unlisted,
+and the listed ones were empty. A node had taken the catalog's word that others have the data, and that word was about disks which no longer existed.
+
+A dropped replica now lies dormant, as a removed parent does, until a listed member says that it is a voter. If every member says that it holds nothing, or is a mere learner, the catalog waits three seconds for
+all dormant replicas to report, and lists them again in place of the empty ones. They recover as any majority of old disks does. A former voter that is down is listed too, and waited for.
+
+- **Why not wait for a leader's answer,** as a parent does? A node has one replica of a shard, so a new member on the same node is not made while the old one lies there. The others may need it to elect anybody.
+- **Why not have the empty members fetch the state?** Its group names none of them, so it would have to be rewritten, outside any log. Listing the old replicas again needs no new rule of recovery.
+- **Why no operator?** Every member has answered, so nothing is left to wait for. The catalog logs an error, since the writes after the backups are lost.
+- **A learner stays listed,** since it may have the latest writes. It must not give up the voters that the catalog has dropped, as it would after a forgotten move, if those are all that it knows.
+- **A wrong first version** deleted the dormant replica and did not make the new one that had waited for it. Five of 24 runs of the script then stalled in an ordinary move.
+
+The seed itself plays differently by now, so `forgetWholeMove` stages the case, in a script and at the end of some schedules. Planted as `last-copy-deleted-after-move` and `last-copy-released-by-empty-member`.
+It has not been staged on real processes.
+
+**Not mended.** These follow from the code, and no test stages them.
+
+- Any voter's word releases a dormant replica, also that of a voter whose backup is older. The writes between the two backups are then lost, though a disk had them.
+- The catalog's own replicas are deleted at once, as before.

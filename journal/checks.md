@@ -64,3 +64,12 @@ for another reason, since fixed. In 22 a write waited too long for a dead index 
 **On 12 real machines** the checker found no violation in 732,742 calls (935e01b, seed 1201), 506,020 (91c0ce4, seed 1202), 399,153 (9336b6c, seed 1203) and 507,795 (401eaaa, seed 9301). Each run had
 power loss of one machine, of two zones and of all; partitions, also one way; packet loss; slow disks; clocks that jumped by an hour; a
 replaced machine; and an emptied disk. See [journal/scale.md](scale.md).
+
+**Schedules that fail and are not yet explained.** Seeds play differently as the simulation changes, so each is given with its commit. None gave a wrong answer.
+
+| Seed | At | |
+|---|---|---|
+| 1186 | bf29b77 | An index shard keeps two intents while clients still write. The check may be asking for an instant that need not come. Seed 71 once failed alike, on code that did not land. |
+| 5302946 | about 2905b57 | A merge made 397 small pulls in 25 s, and the cluster settled too late. |
+
+`settleAmidWrites`, which replaced such a check, is looser than it should be: it misses intents that linger only under load. It should bound each intent's age instead.

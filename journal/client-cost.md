@@ -69,3 +69,16 @@ A cluster that is itself slow still gets up to three tries of each slow call fro
 - That a busy machine could judge a design by its CPU. There the timer for each worker looked like a third off, and we landed it. On the quiet one it more than doubled the p99 at 50,000.
 - That much of the lookups' tail is the client's. Once the generator has its own CPUs, a bare round trip from the same schedule has a p99 of 0.9 to 1.3 at 12,000, and a lookup 1.2 to 1.6. At 50,000 the two are equal. What is left is the schedule's lateness and the machine.
 - That the generator's collector mattered. It marks for 5 to 18 ms in about every 7 s, at 30,000 a second.
+
+## Later: the schedule yields to its worker
+
+The schedule woke a worker and then slept in a system call, keeping its processor. Another thread had to wake and take the worker from it, which Go's scheduler does only after a short sleep of its own.
+Now the schedule yields first, and the worker sends on the same thread (7298322). Twice in turn on the quiet machine, with nine nodes, 64 clients and five CPUs, for 4 s a rate:
+
+| | At 12,000: µs | At 50,000: µs | Sent late, p99 | Slower lookup's p99 |
+|---|--:|--:|--:|--:|
+| Before | 137, 140 | 66, 67 | 5.3, 6.3 | 11.1, 13.8 |
+| After | 120, 116 | 62, 60 | 0.9, 3.1 | 2.7, 10.2 |
+
+This is a gain of the generator, for every system that it drives, and the patch for b829bca has it too. **The client itself is no cheaper.** By `perf` at 5,000 a second, its calls and its readers are 30% of the generator's CPU, and half of that is the kernel's.
+Threads that wake and sleep, and the pacing, are most of the rest.

@@ -41,3 +41,26 @@ batches was not tried, because it would add to every lookup's wait.
 five seconds' writes. For older ones the reply's lag is the proof, and if the lag is too high or unknown it asks again with all.
 
 A client that can reach a shard's followers but not its leader takes a [detour](detours.md). The search has since moved into the [router](routing.md).
+
+## A connection that a partition has swallowed
+
+**The problem.** Four seconds after a zone's cut had healed, as its leaders returned, a page's p99 was 420 ms for a second or two, on 27 machines and again on 12.
+
+- *Wrong guess:* that the new index leaders had no leases, and checked every row. But they had made few checks, and creates waited just as long.
+- *The cause,* from a trace of the slow calls: each waited 400 ms for a node that was up, and then went round by a follower. During the cut the client had sent that node only probes, which another replica answered within 2 ms.
+  A try that is withdrawn so soon was never pinged, so nothing watched the connection, and TCP backed off on it for ever longer.
+
+Now a node owes a word for anything that it is sent, and a dial ends after 2 s (ff4130e). In the same test the return of the leaders no longer shows: the worst second had 7 ms. That is one run each way on one set of machines.
+
+## Suspecting a stranger
+
+A node hears heartbeats only from its copyset, so it finds each shard of a frozen stranger by a call that waits 100 ms. We tried suspecting the whole node once one of its leaderships has moved without a word (b630a18).
+Twelve machines, 22,000 a second; each figure is the p99 in ms of the second of one freeze.
+
+| The frozen node held | | With | Without |
+|---|---|--:|--:|
+| Base shards | Page | 8, 24, 6, 29, 8 | 129, 143, 19, 9, 4 |
+| | Create | 287, 293, 151, 86, 95 | 155, 194, 108, 336, 383 |
+| Index shards | Page | 373, 477, 165 | 181, 208, 178 |
+
+Whether the node was missed after 140 ms or after 350 mattered more than this did. **Dropped.**

@@ -10,7 +10,7 @@
 | **Each space remembers its holes, and scans seek past them** (`pebblekv/holes.go`) | Chosen. It is all within the engine, serves every kind of scan, and may forget anything. |
 
 A hole is a range in which an iterator found no key. A committed key ends the hole that it falls in. So a long run is kept as many holes of 512 keys: with one large hole,
-a merchant's next order could have made us forget a million. One delete in 256 or more also looks to both sides of its key, on every replica, so that the first page is not the one to find a run.
+a merchant's next order could have made us forget a million. One delete in 256 is also looked at from both sides, on every replica, so that the first page is not the one to find a run.
 
 **The measure** is `BenchmarkPage`, without cgo: 50 rows, either way, among 1,000 rows between which a million were deleted and not yet compacted. One run each, of 40 pages before and 2,000 after.
 This is the engine's part alone. A whole page costs a client about 350 µs.
@@ -24,7 +24,11 @@ This is the engine's part alone. A whole page costs a client about 350 µs.
 
 A delete took 0.22 to 0.33 µs either way, and 2.1 to 2.3 in random order.
 
-**What is left.** Keys that go in random order form a run only at the very end, so the first page finds it, and holds its lane up meanwhile. So does the first after a restart, if no compaction has taken the keys.
+**Sweeps** (`pebblekv/sweep.go`) have replaced that look, which ran on the lane and could wait for the disk there. Keys that go in random order form runs only at the very end, and then everywhere at once, so a look at each 256th missed nearly all.
+A sweep runs off the lane, goes on for as long as it finds new holes, and joins two holes once the keys between them have gone. A second after the last delete, the slowest page of the last row takes 0.3 ms ([the runs](../bench/results/real-data.md#pages-behind-deleted-rows)).
+Sweeps take about 1% of a node's CPU on large data. Since a commit can overtake one, the space lists the keys that it commits during each step, and a hole that has one of them is dropped.
+
+**What is left.** At 100,000 deletes a second all those runs form in a third of a second, and a page that comes before the sweep is done still does the work, on its lane: 358 ms. So does the first after a restart, if no compaction has taken the keys.
 Runs of under 32 keys are still stepped over. Snapshots have no holes, but are read off the lane.
 
 **How we know that it hides no key.** The simulation uses another engine, so `TestHolesHideNoKey` has keys fall in holes and on their bounds while commits are queued. We broke the code in five ways, and it failed each time.

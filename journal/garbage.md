@@ -43,7 +43,7 @@ It does not help when a thread loses its CPU in the middle of a turn.
 **2. A node no longer takes itself for larger than its memory** (`budget/cold.go`, a0e091c). We found this by chance, in a profile. The kernel drops a few cached pages even with 100 GB free.
 Reading 128 KB of them in a second, mostly for compactions, made a node [warm every read off its lanes](larger-than-memory.md) for the next ten.
 Switched within one run at 42,000, that mode cost 14% more CPU, and took the login's p90 from 2.2 to 5.2 and its p99 from 7.9 to 16. Now the engine's
-own reads must also have waited 250 ms in that second; with the data in memory we saw at most 26. We did not repeat the runs with a slow disk.
+own reads must also have waited 250 ms in that second (since lowered to 60); with the data in memory we saw at most 26. We did not repeat the runs with a slow disk.
 Letting a warmed lookup overtake writes gained little (p90 4.7), and was dropped.
 
 **3. A busy node works towards one collection in 10 s** (`budget/budget.go`, 9d09259), with up to a quarter of its memory. In 150 s at 40,000 there were 61 collections instead of 110,

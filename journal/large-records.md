@@ -47,3 +47,22 @@ The price is more garbage, and so more collections, though each is a tenth as de
 At the end of `BenchmarkWrite` with small records, with five to eight files for a read, a get of any record takes 18 to 22 µs, and a scan for one key 43 to 49. A fifth of all reading is the search of the memtable.
 A unique value's lookup is such a scan, which no Bloom filter helps. Filters by value would save about 25 µs for each login that misses its shard's cache, or by our estimate 2 to 3% of a node's CPU on large data.
 They need Pebble to know where a value ends in a key, and a filter that was built by another rule would hide keys. We left that. Turning off the compactions that reads ask for changed nothing: there were none.
+
+## Ten minutes on nine nodes
+
+With records of 2 KB at 30,000 a second, the lookups' p99 stayed level for ten minutes, but the writes' was 224 to 438 ms ([the run](../bench/results/real-data.md#records-of-2-kb)).
+Lookups need no sync, so we suspect the one disk that nine nodes' compactions share with their Raft logs. We did not time the syncs, and a machine for each node may not have the problem.
+
+So we measured value separation again (738ec06): one node's share, with memtables of 256 MB and 6 GB at the end, written flat out. The machine was busy, and the last three rows ran in a quieter minute.
+
+| | CPU for a write, µs | Written for a write, B | On disk, MB | Compactions behind, MB |
+|---|--:|--:|--:|--:|
+| As it is | 94 | 8,810 | 6,160 | 4,420 |
+| Blocks of 32 KB | 86 | 8,910 | 6,040 | 3,990 |
+| Values separated, rewritten at a depth of 40 | 68 | 5,330 | 7,280 | 2,860 |
+| At a depth of 200 | 58 | 5,300 | 7,160 | 2,760 |
+| Not separated; blocks of 16 KB and no compression | 68 | 8,670 | 5,940 | 4,090 |
+| The same with the fastest compression | 68 | 8,300 | 6,110 | 4,380 |
+
+At this depth of tree it saves 40% of the bytes and 14 to 27% of the CPU, for a fifth more disk. **That is now worth having, and is the next thing to build.** It is still off, because the salvage and the
+reclaiming of a full disk know only tables, and a damaged file of values must cost no more than a damaged table does. Before that, time the syncs, and try pacing the deletion of old tables.

@@ -99,3 +99,53 @@ The 750 ms is from the first four seconds after the kill, in which 2,187 lists f
 The first run with one shard of 20 million orders never got to measure a page. The load wrote 150,000 rows a second, a fetch read at most 128 KB and waited for the
 busy lane's turns, and so the index dropped further and further behind with no backlog of its own to report. After a minute it was off the log and was rebuilt, and that happened again.
 A fetch now reads up to twice what was logged since the last one, and the same load left the index in place.
+
+## The large data on nine nodes
+
+**The problem.** 33 million records on nine nodes are 3.3 GB for each, and a fifth of that is 660 MB: 330 for the node, which leaves it memtables of 16 MB, and the rest for the page cache.
+The goal is 70% of the small data's capacity, and **we reached 33%** ([every run](../bench/results/real-data.md)).
+
+A cgroup needs privileges, so `--memory-cap` now evicts a node's files from the page cache itself, in any scenario. It goes round them in turn, and so does not spare the pages that are used most.
+We explored on a third of that cluster, on six CPUs of a busy machine, where shares of a profile can be trusted and waits cannot.
+
+| Share of the nodes' CPU, at 10,000 a second offered | Before, straight after the load | After, with cgo |
+|---|--:|--:|
+| Reads off the lane | 19% | 26% |
+| Reads on the lane | 12% | 2% |
+| Flushes and compactions | 16% | 15% |
+| Answered each second; µs for each | 5,700; 717 | 9,200; 438 |
+
+The second column also had less left to compact, so the last row flatters it.
+
+**What we kept.**
+
+- **A prefetch keeps its results** (`pebblekv/prefetch.go`). We had taken the second read for nearly free, since its blocks are cached. It cost more than half of the first: a read's time goes on missing the CPU's cache, and not on the disk.
+  The worry above, that every caller would need a rule for a write in between, went away by putting that rule in the space. A result is used only if no commit has been written since, and none that waits touches its keys.
+- **Reads leave the lane sooner:** once they wait 60 ms in a second, and not 250. At 6,000 a second the lanes had spent 9% of the node's CPU in reads without reaching the old mark.
+- **Goroutines that read are kept** (`stopper.Pool`). Growing each new one's stack took 2.5% of all CPU.
+- **Index shards have their own part of the caches.** They take all lookups, and are a fifth of the replicas. One now has 2.1 MB instead of 0.65 here, and a base shard 0.55. We did not measure this alone.
+- **With cgo a node did not keep to its memory.** The collector's limit did not know of Pebble's share, and glibc held 280 MB for Pebble's 132. A node of 315 MiB held 416 to 453, and 344 to 356 with one arena, as it does without cgo.
+  That was measured with glibc's settings in the environment. Set once the node had started, they came too late (416 again), so a constructor now sets them. One arena is one lock, and we have not tried a node of many cores.
+
+**cgo** halves the collector's share, from 6.8 to 3.2%, and its calls take 2% back. On nine nodes the CPU was the same, and the lookups' p99 a third lower, though in a later run and with more memory held. So it is worth using for a small `--memory`, and is not needed.
+Without cgo the block cache cannot leave the heap unless Pebble is forked, since it allocates in an internal package.
+
+**What did not work.** The settings are in ab3a4c2, and the engine's benchmark in 738ec06.
+
+| | |
+|---|---|
+| Four more processors for the runtime | A trace showed prefetches waiting 2.2 ms on average for one. But the p99 was no better, on either machine: they then wait for a CPU. |
+| Compactions that yield when they have no time to rest | No better on the large data, and the small lost a step of capacity. |
+| Memtables of twice the size and a base level of 512 MB | The engine wrote 3,700 B for a write instead of 2,560. Both runs were too short to reach a steady state. |
+| Tables of 2 MB at every level | 2,280 B instead of 2,660, for the same CPU. |
+| Level 0 compacted at 2 or 6 sublevels, not 4 | A read cost the same within 5%. Its time goes in the lower levels. |
+| Values of 200 B in files of their own | 1,140 B instead of 2,660, but only an eighth less CPU, since a compaction pays for each key. |
+
+**What is left** is the price of a read. Half of all operations miss their shard's cache. Each then costs 230 to 270 µs of CPU on these machines, and waits for the disk 0.9 times.
+Less than a third of that is the system call. The rest is Pebble finding a table, its index, its filter and its range deletions at each of five to seven levels. Next we would try, in this order:
+
+1. A unique value's entry under the value alone, so that a login is a get that filters can help. Logins and claims are 10% of the CPU.
+2. Trimming the change log with point deletes. Its range deletions are in every upper table, and about a sixth of a get.
+3. Request ids stored many to a key, as changes are. They are about a third of the keys that compactions move.
+
+We built no separate store for those short-lived rows, and flow control from the engine is as it was.

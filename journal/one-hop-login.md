@@ -76,3 +76,22 @@ All these bugs were caught from the clients' history alone.
 | `mark-ends-on-arrival` | 5 |
 
 The 5,000 schedules and the chaos runs of [leader-leases](leader-leases.md#how-it-was-checked) had no wrong login.
+
+## Later: stubs for large records
+
+Accounts of 1 KB still loaded at about two thirds of b829bca's rate, with three times its disk. Each was in the logs and the engines of six replicas instead of three.
+On three nodes and six busy CPUs, 170,000 of them loaded at 24,200 and 34,200 a second in b829bca, at 23,100 twice with carried records, and at 35,400 and 37,000 with a bound of 512 bytes. So all of the loss was the copy.
+
+| For records of 512 bytes or more | Logins | |
+|---|---|---|
+| Carry none | Always take the second hop | No. |
+| Carry them in the leader's cache alone | One hop while the cache holds the account | Not built: with more accounts than memory, most first logins would take two. |
+| **The leader alone stores them, and logs a stub** (446f033) | One hop while the leader is the one that took the write | Kept. |
+
+With stubs, 300,000 loaded at 29,700 and 26,800 a second, against b829bca's 27,400 and 34,000 in turn. Stubs have not run on 32 cores, where [carried records](../bench/results/packets.md#bulk-work) had 58% of b829bca's best rate.
+
+**The price is paid after a change of leader.** An account of that size then takes the second hop once, and is cached. If it leaves the cache, or has over 2 KB and so never enters it, it takes that hop until it is next written.
+A backfill's records still go to all replicas. Smaller records, such as the main job's, are logged as before, so their logins do not feel a failover.
+
+The replicas of a shard no longer hold the same bytes. But a stub is the record's hash, so checksums and verification hash a stored record and compare that: a wrong copy on the leader is still found.
+Two schedules in five log stubs for small records too. Planted bugs: `cached-record-of-any-version` (seed 388) and `stub-differs-from-its-record` (seed 4).

@@ -68,6 +68,24 @@ Not built. We estimated it by giving nine machines 18 base shards instead of 300
 The lookups' p99 hardly moved (12.8 against 14.5 ms), and more writes were refused (9,600 against 2,900). A fifth of the CPU is much, but a group is also our unit of moving, rebuilding and leading, and one group runs on one lane.
 **So shards stay Raft groups,** and resharding should get most of that gain by letting a table begin with few shards and split them as it grows.
 
+## Thrifty replication
+
+A commit needs only one follower, so the leader can send the other its entries a few at a time (30bcc0c). We expected a tenth fewer packets. Holding them for 4, 10 and 20 ms gave 11.3, 11.2 and 10.9, against 11.3
+([series k](../bench/results/packets.md#the-result)), and the skeleton gained none either. Our guess is that the spare link still carries the other node's entries and their acknowledgements in every interval.
+And a write then waits for one chosen follower instead of the quicker of two: three of the four runs refused writes, up to 8,296, where the unchanged one refused none. **Dropped.**
+
+## Overlapping a claim with its commit
+
+Not built in the store, but measured in the skeleton, in turn (series k). Overlap took a sign-up's median from 12.3 ms to 8.4 and its p99 from 28.2 to 23.6, and a close's from 7.9 and 21.8 to 5.9 and 17.5.
+So it is worth a fifth of the p99, and we had been wrong to take it for most of our gap, which is 2.7 times. There are two safe ways to have it, and each costs more than that.
+
+| Way | What it costs |
+|---|---|
+| Log the write as provisional beside its claim, and its outcome afterwards | A third Raft command for each sign-up, when the CPU of an import of accounts is what we are short of. A change gets its LSN only at the outcome, so the token would come too late for the answer. |
+| Grant the claim from the index leader's memory, and log it meanwhile | A new index leader could grant nothing until it had heard from every base shard. One shard without a majority would then stop all sign-ups, where now it stops its own. |
+
+The cheap part of the gain is to let a claim, and then its commit, skip the group commit (30bcc0c). A sign-up's median was then 2.09 and 2.08 times a create's, instead of 2.19. Those runs lacked half their generators. **Dropped.**
+
 ## The result
 
 On 27 noisy machines at 100,000 a second, as the median of three runs in turn, with the worst in brackets ([series h](../bench/results/packets.md#the-result)).
@@ -82,7 +100,9 @@ On 27 noisy machines at 100,000 a second, as the median of three runs in turn, w
 | Machine's CPU | 33% | 54% | 45% | **1.4** | 1.3 |
 | Failed, of 1.5 million | | 6,219 (11,397) | 0 | | |
 
-A fourth run of ours had only 13 of its 16 generators, and is left out: its lookups' p99 was 18.4. The skeleton overlaps a claim or a mark with its commit, and we do not, which is most of the gap in closes and sign-ups.
+A fourth run of ours had only 13 of its 16 generators, and is left out: its lookups' p99 was 18.4. The skeleton overlaps a claim or a mark with its commit, and we do not, which is a part of the gap in closes and sign-ups.
+
+On another set, later code had 1.7 times the skeleton's lookup p99, and 2.4 to 3.5 times for writes ([series l](../bench/results/packets.md#the-result)). So the lookups' goal holds only where the machines' own noise is large.
 
 ## Wrong guesses
 

@@ -13,9 +13,9 @@ Field names may hold dots, and flat names such as `http.status` are common in lo
 | **Both forms are one path, and a record with both is unindexable.** | Chosen. No record is overlooked, and there is no escape to learn. |
 
 A path stops at a list and takes it whole. Calling it absent would have let a unique index on `emails.address` enforce nothing, again.
-A filter cannot refuse a record, so it must hold for every value at its path. An update that names a path into an existing map or list is refused
-until updates can follow paths. The price of the choice: nobody can index `a.b` flat and nested as two different things. A front end for a protocol that
-tells them apart will need names as lists of steps, which `internal/meta/schema/path.go` is the one place to add.
+A filter cannot refuse a record, so it must hold for every value at its path. Updates
+[follow paths](data-operations.md) too. The price of the choice: nobody can index `a.b` flat and nested as two different things. A front end for a protocol that
+tells them apart names its conditions and updates by lists of steps.
 
 An index with no dot in its definition takes the old way through `Entry`, after one more test of a flag.
 

@@ -48,3 +48,29 @@ All 136 were hunted again on `499483a`, after a day of changes, by someone who h
 | `unconfirmed-page`, not caught in 1,800 seeds | The overlapping barrier is now only for indexes with `check_on_read`, where leaving it out shows only if a later leader has just spread the value. | Each such page with a token is held to a barrier that passed after it arrived. |
 | `first-run-trusts-itself`, caught by seed 13,544 | It needs a newcomer that is copied before it has any replica, and the copy was made at any time in its first quarter of a second. | Most are now copied as they start. |
 | `follower-denies-owner`, new | The bugs of followers had all been deleted with pages on followers, but a follower still answers a lookup that finds its record. | The bug and a scenario are back. |
+
+## A third hunt, and bugs for the late fixes
+
+Several late fixes had a scripted test and no planted bug, and the rules for [a history that forks](bugs.md#a-history-that-forks) had neither. Seventeen were added. Most needed the simulation to reach further.
+
+| Bugs | What the simulation now does |
+|---|---|
+| `canvass-*`, `old-disks-need-no-catalog`, `old-disks-skip-new-members`, `learner-ahead-ignored`, `deleted-voters-awaited`, `lost-branch-*`, `restore-begins-no-timeline`, `unsaved-view-passes` | One seed in five ends with a restore across changes of the catalog (`forks.go`). Three of these hid for 100 such schedules, until the newcomer was made slow to speak, kept from one log, or caught as a learner. |
+| `target-forgotten`, `target-outlives-a-reboot` | It holds a rebooted machine at its recovery target, and then damages another's log (`targets.go`). Holding one shard was not enough for the second, so it holds all. |
+| `minutes-pile-up` | It stalls a base shard's log after an id from a fast clock. |
+| `mute-follower-holds-reads` | After a broken link, a machine hears its peers and reaches none, and logins go to it first. |
+| `hand-over-before-apply` | Any schedule fails if Raft ignores a hand-over. |
+| `forgotten-drop-made-again` | One seed in a hundred ends by repeating a drop after 4,200 changes. That is a script on a cluster which the faults have shaped, and nothing in it is drawn. |
+
+**One rule still has no planted bug:** that a recovering replica need not wait for a learner which its log has removed. That takes two lost stores and a leader that dies within one step, and costs only a wait. A scenario of `rejoin` holds it.
+
+**The result.** Each of the 179 bugs that the simulation can see was caught, but not all on one commit: they were hunted from `ccda2fe` to `c31d815`, about 55 of them only on the first. It took about three hours of a core.
+
+- Three patches fitted the code and no longer compiled. Without `-planted` the test sees only that a patch fits.
+- `lease-not-waited-out` seemed to escape, because the check of leases ends its schedules before a page can be wrong. For a while that check counted as catching it. The hunt demands a wrong page again, and finds one at seed 5.
+- `check-ends-early` escaped for three minutes, so some aimed schedules now alter a replica.
+- The slowest were `restored-index-reuses-term` (five minutes of a core), `unsaved-view-passes`, `deleted-voters-awaited` and `shadow-keeps-no-claims`.
+
+A schedule now takes a second of a core. So a bug may name the `kind` of seed that shows it, and its hunt skips the others. That forces no fault, unlike the hint that was rejected above.
+
+**Two wrong checks of our own.** The first check of hand-overs also failed ordinary campaigns, which Raft refuses in the same words and which are simply repeated. And the mute machine's fault first waited for the cluster to settle, which it cannot while its tables are resharded without pause.

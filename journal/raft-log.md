@@ -18,7 +18,7 @@ The last two byte counts are from later runs, for the reason given under wrong g
 **The choice** is the last two rows: zeros until the log has its full size, and old segments from then on. A sync that changes a
 file's size also commits the file system's journal, which doubles the median. Zeros make the p99 worse than plain appending did
 in its good runs, but only during a node's first gigabyte. Padding by 64 KB, 256 KB and 1 MB gave the same p99 within the noise.
-Preparing whole segments ahead would need a second goroutine, and would give each of 900 idle nodes a large file.
+Preparing whole segments ahead would need a second goroutine, and would give each of 900 idle nodes a large file. (A busy node [now does that](bulk-work.md#zeros-for-the-log).)
 
 A log of our own also lets Pebble run without one, so a record is synced once and not twice.
 

@@ -18,7 +18,9 @@ One chunk was on its way at a time, at least 4 ms after the last, and every key 
 | The same with no load, in three runs | | 180 to 250 MB/s |
 
 On a machine of its own (8adb62b), `bench large --orders 10000000 --order-shards 1 --rate 10000` rebuilt 3.4 GB in 24 s: **140 MB/s**, the join included, which misses the goal. The lookups' p99 went from 1.6 to 2.6 ms.
-We have not run 20 million rows.
+With eight chunks on their way instead of four, and tables written 64 KB at a time, a shard of 13.6 million rows was rebuilt at **224 MB/s** at 12,000 operations a second ([the run](../bench/results/real-data.md#a-rebuild)).
+The larger shard hides the join better, and on a busy machine with 2.5 million rows those changes made no difference (97 against 95 MB/s).
+**The window is four again.** With eight, `TestARebuildThatIsTooSlowDoesNotFillTheDisk` found a leader that held over twice its shard. That speed has not been measured with four, and we have not run 20 million rows.
 
 No write was refused in any of these. An empty node takes about 2 s to join, which weighs on so small a shard. A byte costs each side about the same: 6 to 7 s of CPU for 1.3 GB. On the sender most of that is Pebble reading blocks of 4 KB.
 

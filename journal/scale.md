@@ -1,9 +1,7 @@
 # Hundreds of processes, and hundreds of machines
 
-**In short.** The largest cluster that ran had 300 one-core machines, and the most data was 20 million records, on 275 of them. There was no wrong
-answer and no collapse. In the last of three runs, 300 machines kept the limits at 16,000 operations a second, went through their faults unaided, and answered 184,000 of
-200,000 far outside the limits. That misses the goals for speed by far.
-**900 machines never ran.** Once we asked for them, and after 18 minutes none could be started. Starting 300 takes 12 minutes, and three runs of that size used up what we had set aside for the large one.
+**In short.** With [machines of their own for the indexes](#with-index-nodes), 300 one-core machines serve 100,000 operations a second, with a lookup p99 of 1.1 to 1.4 times a bare round trip's, and go through the loss of a zone.
+**900 machines ran once, at 200,000 a second, and missed:** 6.5% of the requests failed. No run has had a wrong answer. The sections before that one tell of the first round, in which 300 machines kept the limits only to 16,000 a second.
 The machines, the raw results and the plots are in [bench/results/scale](../bench/results/scale/README.md).
 
 ## The problem: packets
@@ -121,5 +119,44 @@ since a source refused to verify an index that was ready. b59b4e3 fixed that.
 An earlier try had starved its machine. Reading the router, we found that it makes such a state worse: each call that had waited 100 ms asked another replica at every tick.
 Now at most 16 shards are doubted at a tick, by one call each.
 
-**What to try next:** let a node open its links before it gets leadership back; let followers answer pages, so that the top merchant has three machines; place replicas on fewer
-partners, since at 30 machines a nearly idle node has 2,000 packets a second.
+## With index nodes
+
+[Index nodes](index-nodes.md), [copysets](copysets.md) and [aggregators](aggregators.md) came after all the above. [The runs](../bench/results/scale/README.md#with-index-nodes) are few, since each minute of them is dear.
+
+**300 one-core machines,** with 15 index nodes and 3 machines for the catalog of four cores each, are 372 cores. Twice they served 100,000 a second for 20 s with nothing failing. The slower lookup's p99 was 40 and 27 ms, and the floor's 37 and 19.
+Two of the 16 generators were on slow machines, and made that tail: in the first run the others saw 10 to 16 ms. By their own kernels the base machines were 43% busy at the median, and the index nodes 46%. The hosts' median was 47%.
+An operation cost 24 packets and 600 µs, against 11 and 200 on 27 machines, since a node with one shard has nothing to batch.
+
+**A zone's cut** at first [brought an index node down](lost-leases.md) for 14 s. With that mended, two cuts failed 0 and 3 requests, the latter in their first 2 s. The healing then cost 991 and 831 writes, refused or left in doubt, and no lookup.
+The second kept to the goal of nothing after 2 s, and the first missed it by 230 writes in a third second. In the first, every generator's example of a refusal named the same node. We guess that it was catching up returned followers, and did not trace it.
+The return of the leaders, which used to fail 4,500 requests, no longer shows.
+
+Up to ten operations in a million ended in doubt without any fault, on the slow generators: each try's refusal met a fresh probe of the followers. Such a write now asks for a logged result at once. That has a test, and has not run at this size.
+
+### A catalog that could not recover
+
+The first start of these 318 machines did not serve in eleven minutes, and a second was going the same way when we stopped it. The catalog's leader had one core, and 315 nodes joined at once. Each took its slow answer for a broken link, searched for a detour through up to 64 others,
+and asked the catalog's followers ten times a second. Every copy of every search ended at the leader, which so stayed slow.
+
+Three things changed (93d01a0). A heartbeat may take half a second before it counts as slow. Probes of a slow leader grow rarer. And a node that misses the target too passes no search on to it, while large clusters keep their searches small.
+The same machines then joined in 10 s, once. We did not try the three apart.
+
+### Quillmart's own size
+
+867 one-core machines, 30 index nodes and 3 for the catalog, which are 999 cores, with 4 million records. They joined and were loaded without trouble, and idle they used 3% of a core each. Then came 200,000 a second for 70 s, with one machine dead.
+`by_status` began to be built at 10 s, a base leader was frozen at 25 s, and an index node was killed at 50 s.
+
+| | Failed | Floor's median, in the median second |
+|---|--:|--:|
+| The first 10 s | 0.07%, nearly all of them lookups that timed out | 69 ms |
+| From the build on | 7.7% | 95 ms |
+
+**The limits were missed throughout.** A bare round trip took 40 times as long as usual from the first second, so the waits say little about us: a lookup's median was 1.1 times the floor's. The hosts had the median machine at 72%, and the busiest, which were generators, at 100%.
+Our processes used 157 of the 999 cores. But the failures came with the build, and those are ours to explain. It puts 44% of all operations on a second index shard, where a close has to mark first. The index nodes refused lookups, lost leases, and often took themselves for sick.
+The build itself gave way, and had scanned only 43,000 rows after a minute. With the load of about a quarter of the generators, it had done 3.2 million in 21 s. The frozen leader does not stand out among all that, and the kill adds little.
+
+The generators found no wrong answer. The checker found no broken promise in 52,500 calls of its own, but **neither its final audit nor the benchmark's ended** before the machines had to go back: the cluster had not yet settled its leaders.
+
+**Our mistakes.** We sized the generators and the index nodes by doubling what 300 machines had needed, and left no room for the build or for a network that is slower with 900. Starting the machines took about 40 minutes, which left time for one false start and this one run.
+
+**What to try next.** Not 900 small machines: [fewer and larger ones](../docs/capacity.md) do the same work with a third of the CPU. Then give a build's index its own index nodes, or let closes commit first while it is built, and find why a busy index node takes itself for sick.

@@ -77,6 +77,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	f.StringVar(&cfg.Dir, "dir", "", "the directory for its data")
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
+	f.BoolVar(&cfg.IndexNode, "index-node", false, "hold only index shards; once each zone has such a node, the others hold none")
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: this node alone)")
 	f.BoolVar(&cfg.AcceptLoss, "accept-data-loss", false, "for one start: let a shard that has no other replica go on without what this disk has lost")
@@ -94,8 +95,13 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.Var((*byteSize)(&cfg.DiskReserveBytes), "disk-reserve", "the free disk space below which writes are refused (default: half of --memory, up to 1GiB or a quarter of the disk)")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
 	f.Var((*byteSize)(&cfg.ChangeLogBytes), "change-log-limit", "the most change log that a base shard keeps; an index that is further behind is rebuilt (default 256MB)")
-	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m)")
+	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m); give every node the same")
 	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (0: the default)")
+	f.BoolVar(&cfg.NoAutoReshard, "no-auto-reshard", false, "never change a number of shards unasked")
+	f.Var((*byteSize)(&cfg.Sizing.Bytes), "split-size", "the size of shards at which more are added; four times that where a user has given their number (default 8GiB)")
+	f.IntVar(&cfg.Sizing.Load, "split-load", 0, "the same in requests and commands a second (default 5000)")
+	f.DurationVar(&cfg.Sizing.SplitAfter, "split-after", 0, "how long shards must be too large or too busy before more are added (default 2m)")
+	f.DurationVar(&cfg.Sizing.MergeAfter, "merge-after", 0, "how long shards must be small and quiet before they are merged, or a value cool before its spread ends (default 25h)")
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (0: the default)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
 	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "how often a busy node commits the writes that have come in; longer costs less CPU, and makes writes wait more (default 2ms)")
@@ -119,7 +125,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	runtime.GOMAXPROCS(futex.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
 	touchPages := memory.UseHugePages(cfg.MemoryBytes)
-	memory.PaceCollector(cfg.MemoryBytes)
+	memory.PaceCollector(cfg.MemoryBytes, memory.OffHeap(cfg.MemoryBytes))
 	go touchPages(ctx) // It ends with the process.
 }
 

@@ -46,6 +46,8 @@ func rootCommand() *cobra.Command {
 		statusCommand(),
 		tableCommand(),
 		indexCommand(),
+		backupCommand(),
+		restoreCommand(),
 		replicasCommand(),
 		drainCommand(),
 		giveUpCommand(),
@@ -59,6 +61,7 @@ func rootCommand() *cobra.Command {
 		deleteCommand(),
 		scanCommand(),
 		queryCommand(),
+		watchCommand(),
 		importCommand(),
 		exportCommand(),
 	)

@@ -57,7 +57,7 @@ func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error)
 	if b := p.backend.Load(); b != nil {
 		reports, replicas := b.Host.Reports()
 		found.Reports, found.Replicas = reports, uint32(replicas)
-		found.Disk = b.Host.Disk()
+		found.Disk, found.CatalogVersion = b.Host.Disk(), b.Host.View().Version
 		if b.Damage != nil {
 			found.Damage = b.Damage()
 		}

@@ -90,7 +90,11 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	// What a child has pulled from its parents in one round.
+	Fill          []*Pulled `protobuf:"bytes,42,rep,name=fill,proto3" json:"fill,omitempty"`
+	Advance       *Advance  `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
+	Load          *Load     `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +164,27 @@ func (x *BaseCommand) GetAge() bool {
 	return false
 }
 
+func (x *BaseCommand) GetFill() []*Pulled {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetAdvance() *Advance {
+	if x != nil {
+		return x.Advance
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 // Commit decides an attempt.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,9 +214,16 @@ type Commit struct {
 	// How to get back to the version that this commit replaces, if a retry may want that.
 	Undo *Undo `protobuf:"bytes,19,opt,name=undo,proto3" json:"undo,omitempty"`
 	// These are as in Stored.
-	Patchable     bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
-	ResentBytes   uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
-	UndoBytes     uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	Patchable   bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
+	ResentBytes uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	UndoBytes   uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	// The version that this commit replaces, if the answer has that record.
+	ReturnedOld api.LSN `protobuf:"varint,30,opt,name=returned_old,json=returnedOld,proto3" json:"returned_old,omitempty"`
+	// The rows of local indexes that come and go.
+	LocalPuts    [][]byte `protobuf:"bytes,40,rep,name=local_puts,json=localPuts,proto3" json:"local_puts,omitempty"`
+	LocalDeletes [][]byte `protobuf:"bytes,41,rep,name=local_deletes,json=localDeletes,proto3" json:"local_deletes,omitempty"`
+	// Set only while the table's changes are captured.
+	Capture       *Capture `protobuf:"bytes,50,opt,name=capture,proto3" json:"capture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +389,34 @@ func (x *Commit) GetUndoBytes() uint32 {
 		return x.UndoBytes
 	}
 	return 0
+}
+
+func (x *Commit) GetReturnedOld() api.LSN {
+	if x != nil {
+		return x.ReturnedOld
+	}
+	return 0
+}
+
+func (x *Commit) GetLocalPuts() [][]byte {
+	if x != nil {
+		return x.LocalPuts
+	}
+	return nil
+}
+
+func (x *Commit) GetLocalDeletes() [][]byte {
+	if x != nil {
+		return x.LocalDeletes
+	}
+	return nil
+}
+
+func (x *Commit) GetCapture() *Capture {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
 }
 
 // Undo leads back to one version of a record.
@@ -580,8 +640,12 @@ type IdempotencyRecord struct {
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The answer had the record.
 	ReturnedRecord bool `protobuf:"varint,5,opt,name=returned_record,json=returnedRecord,proto3" json:"returned_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It had the record at this earlier version.
+	ReturnedOld api.LSN `protobuf:"varint,6,opt,name=returned_old,json=returnedOld,proto3" json:"returned_old,omitempty"`
+	// The shard that decided the write, if that has since been split or merged. The token names it.
+	Shard         api.ShardID `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdempotencyRecord) Reset() {
@@ -640,6 +704,20 @@ func (x *IdempotencyRecord) GetReturnedRecord() bool {
 		return x.ReturnedRecord
 	}
 	return false
+}
+
+func (x *IdempotencyRecord) GetReturnedOld() api.LSN {
+	if x != nil {
+		return x.ReturnedOld
+	}
+	return 0
+}
+
+func (x *IdempotencyRecord) GetShard() api.ShardID {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // ChangeBatch is consecutive changes of the change log, as their mutations.
@@ -988,7 +1066,13 @@ type BaseState struct {
 	// How many records have a patch.
 	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
 	// The times in the request ids of all results that have expired.
-	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	// Set while the shard is a parent, and notes which rows its commits touch.
+	Dirty *DirtyLog `protobuf:"bytes,42,opt,name=dirty,proto3" json:"dirty,omitempty"`
+	// While it is a child that does not yet serve: how far it has come with each parent.
+	Copies []*Copy `protobuf:"bytes,43,rep,name=copies,proto3" json:"copies,omitempty"`
+	// nil unless changes have ever been captured.
+	Captured      *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,17 +1191,899 @@ func (x *BaseState) GetExpired() []*TimeSpan {
 	return nil
 }
 
+func (x *BaseState) GetDirty() *DirtyLog {
+	if x != nil {
+		return x.Dirty
+	}
+	return nil
+}
+
+func (x *BaseState) GetCopies() []*Copy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *BaseState) GetCaptured() *Captured {
+	if x != nil {
+		return x.Captured
+	}
+	return nil
+}
+
+// DirtyLog has an entry for each commit after its start.
+type DirtyLog struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Start   api.LSN                `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Commits uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	// How many commits it may hold, in a step that has not had to begin again.
+	Room          uint64 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirtyLog) Reset() {
+	*x = DirtyLog{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirtyLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirtyLog) ProtoMessage() {}
+
+func (x *DirtyLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirtyLog.ProtoReflect.Descriptor instead.
+func (*DirtyLog) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DirtyLog) GetStart() api.LSN {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *DirtyLog) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+func (x *DirtyLog) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+// Copy is how far a child has come with one parent. At first it has only the parent's id.
+type Copy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent api.ShardID            `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The child has the rows below the cursor, or with `scanned` all rows, as they were at `followed` or later.
+	Cursor   []byte  `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Scanned  bool    `protobuf:"varint,3,opt,name=scanned,proto3" json:"scanned,omitempty"`
+	Followed api.LSN `protobuf:"varint,4,opt,name=followed,proto3" json:"followed,omitempty"`
+	// None of them reflects a change beyond this.
+	ReadAt *Position `protobuf:"bytes,5,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	// The number of the parent's oldest epoch, which stays the same while it keeps a dirty log.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set once the parent is fenced, and the child has all its rows. `read_at` is then the parent's last position.
+	Final *Final `protobuf:"bytes,7,opt,name=final,proto3" json:"final,omitempty"`
+	// The child has just the rows that the parent had at one instant.
+	Exact bool `protobuf:"varint,8,opt,name=exact,proto3" json:"exact,omitempty"`
+	// The times in the request ids whose results have expired, and in those that are kept.
+	Expired []*TimeSpan `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`
+	Kept    []*TimeSpan `protobuf:"bytes,10,rep,name=kept,proto3" json:"kept,omitempty"`
+	// How many rows the scan has yet to go through, to make up for the commits that have been followed.
+	Owed uint64 `protobuf:"varint,11,opt,name=owed,proto3" json:"owed,omitempty"`
+	// For how many pulls in a row it has not kept pace with the parent's writes: it owes rows, or has yet to reach the end of the dirty log.
+	Behind        uint32 `protobuf:"varint,12,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Copy) GetParent() api.ShardID {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Copy) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Copy) GetScanned() bool {
+	if x != nil {
+		return x.Scanned
+	}
+	return false
+}
+
+func (x *Copy) GetFollowed() api.LSN {
+	if x != nil {
+		return x.Followed
+	}
+	return 0
+}
+
+func (x *Copy) GetReadAt() *Position {
+	if x != nil {
+		return x.ReadAt
+	}
+	return nil
+}
+
+func (x *Copy) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Copy) GetFinal() *Final {
+	if x != nil {
+		return x.Final
+	}
+	return nil
+}
+
+func (x *Copy) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *Copy) GetExpired() []*TimeSpan {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *Copy) GetKept() []*TimeSpan {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Copy) GetOwed() uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
+func (x *Copy) GetBehind() uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+// Final is what a child needs of a parent besides its rows.
+type Final struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Captured      *Captured              `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Final) Reset() {
+	*x = Final{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Final) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Final) ProtoMessage() {}
+
+func (x *Final) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Final.ProtoReflect.Descriptor instead.
+func (*Final) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Final) GetTable() *api.Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Final) GetCaptured() *Captured {
+	if x != nil {
+		return x.Captured
+	}
+	return nil
+}
+
+// Pull asks a parent for the next rows.
+type Pull struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Copy                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The child is in no hurry, so a parent that is not yet fenced waits a little for that.
+	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pull) Reset() {
+	*x = Pull{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pull) ProtoMessage() {}
+
+func (x *Pull) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pull.ProtoReflect.Descriptor instead.
+func (*Pull) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Pull) GetFrom() *Copy {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Pull) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+// Pulled has rows as the child is to store them.
+type Pulled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The child's new progress. It is absent if the child must begin again, and then so is all else.
+	To *Copy `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// Rows that have changed since the child was sent them. One that has gone has no value.
+	Changed []*Row `protobuf:"bytes,2,rep,name=changed,proto3" json:"changed,omitempty"`
+	// Rows that are new to it.
+	Scanned []*Row `protobuf:"bytes,3,rep,name=scanned,proto3" json:"scanned,omitempty"`
+	// The parent has more to send at once.
+	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulled) Reset() {
+	*x = Pulled{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulled) ProtoMessage() {}
+
+func (x *Pulled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
+func (*Pulled) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Pulled) GetTo() *Copy {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Pulled) GetChanged() []*Row {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *Pulled) GetScanned() []*Row {
+	if x != nil {
+		return x.Scanned
+	}
+	return nil
+}
+
+func (x *Pulled) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Row) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// Capture is what a commit lacks to be kept as a change.
+type Capture struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit's time is this or later, in microseconds since 1970.
+	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The leader's timeline, until a command has begun that.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Its record is left out unless the commit has a patch instead, and so are its key and version.
+	Change        *StoredChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capture) Reset() {
+	*x = Capture{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capture) ProtoMessage() {}
+
+func (x *Capture) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capture.ProtoReflect.Descriptor instead.
+func (*Capture) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Capture) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Capture) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Capture) GetChange() *StoredChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// StoredChange is a change as a base shard keeps it.
+type StoredChange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version api.LSN                `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Record  []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The old record, or with `patched` the patch from the new one to that.
+	Old           []byte `protobuf:"bytes,4,opt,name=old,proto3" json:"old,omitempty"`
+	Patched       bool   `protobuf:"varint,5,opt,name=patched,proto3" json:"patched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredChange) Reset() {
+	*x = StoredChange{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredChange) ProtoMessage() {}
+
+func (x *StoredChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredChange.ProtoReflect.Descriptor instead.
+func (*StoredChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StoredChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StoredChange) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StoredChange) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *StoredChange) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *StoredChange) GetPatched() bool {
+	if x != nil {
+		return x.Patched
+	}
+	return false
+}
+
+// Captured describes the changes that a shard keeps.
+type Captured struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	On    bool                   `protobuf:"varint,1,opt,name=on,proto3" json:"on,omitempty"`
+	// It has every change with a time in (floor, time]. Every later one gets a later time.
+	FloorUs  int64  `protobuf:"varint,2,opt,name=floor_us,json=floorUs,proto3" json:"floor_us,omitempty"`
+	TimeUs   int64  `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	Bytes    uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The earlier timelines that reach the floor, those of its parents included, in the order of their ends.
+	Ended         []*EndedTimeline `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Captured) Reset() {
+	*x = Captured{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Captured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Captured) ProtoMessage() {}
+
+func (x *Captured) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Captured.ProtoReflect.Descriptor instead.
+func (*Captured) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Captured) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *Captured) GetFloorUs() int64 {
+	if x != nil {
+		return x.FloorUs
+	}
+	return 0
+}
+
+func (x *Captured) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Captured) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Captured) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Captured) GetEnded() []*EndedTimeline {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+type EndedTimeline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndUs         int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedTimeline) Reset() {
+	*x = EndedTimeline{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedTimeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedTimeline) ProtoMessage() {}
+
+func (x *EndedTimeline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedTimeline.ProtoReflect.Descriptor instead.
+func (*EndedTimeline) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EndedTimeline) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *EndedTimeline) GetEndUs() int64 {
+	if x != nil {
+		return x.EndUs
+	}
+	return 0
+}
+
+// Advance moves a shard's time on without a change, and may drop old changes.
+type Advance struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeUs int64                  `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// As in Capture.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Unless 0, the changes with times from `drop_from_us` to this one go. They have so many bytes.
+	DropThroughUs int64  `protobuf:"varint,3,opt,name=drop_through_us,json=dropThroughUs,proto3" json:"drop_through_us,omitempty"`
+	DropFromUs    int64  `protobuf:"varint,4,opt,name=drop_from_us,json=dropFromUs,proto3" json:"drop_from_us,omitempty"`
+	DroppedBytes  uint64 `protobuf:"varint,5,opt,name=dropped_bytes,json=droppedBytes,proto3" json:"dropped_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Advance) Reset() {
+	*x = Advance{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Advance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Advance) ProtoMessage() {}
+
+func (x *Advance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Advance.ProtoReflect.Descriptor instead.
+func (*Advance) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Advance) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Advance) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Advance) GetDropThroughUs() int64 {
+	if x != nil {
+		return x.DropThroughUs
+	}
+	return 0
+}
+
+func (x *Advance) GetDropFromUs() int64 {
+	if x != nil {
+		return x.DropFromUs
+	}
+	return 0
+}
+
+func (x *Advance) GetDroppedBytes() uint64 {
+	if x != nil {
+		return x.DroppedBytes
+	}
+	return 0
+}
+
+// Load adds records to a shard of a table that is being restored.
+type Load struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TableVersion uint64                 `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// As in Commit.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// A Row for each: the encoded key, and the Document.
+	Records       []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Load) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *Load) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Load) GetRecords() []*Row {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xcc\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xd8\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\xf7\x05\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x12+\n" +
+	"\x04fill\x18* \x03(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
+	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
+	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\"\x9b\a\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1139,7 +2105,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\tpatchable\x18\x14 \x01(\bR\tpatchable\x12!\n" +
 	"\fresent_bytes\x18\x15 \x01(\rR\vresentBytes\x12\x1d\n" +
 	"\n" +
-	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\"?\n" +
+	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\x12*\n" +
+	"\freturned_old\x18\x1e \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12\x1d\n" +
+	"\n" +
+	"local_puts\x18( \x03(\fR\tlocalPuts\x12#\n" +
+	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x122\n" +
+	"\acapture\x182 \x01(\v2\x18.ledgerline.wire.CaptureR\acapture\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -1163,12 +2134,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"undo_bytes\x18\a \x01(\rR\tundoBytes\"@\n" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"\xb1\x01\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\x80\x02\n" +
 	"\x11IdempotencyRecord\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12'\n" +
-	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\"F\n" +
+	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\x12*\n" +
+	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
+	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +
 	"\vChangeBatch\x127\n" +
 	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xfa\x01\n" +
 	"\x04Scan\x12!\n" +
@@ -1190,7 +2163,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
 	"\bTimeSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xb5\x03\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\xcc\x04\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1204,7 +2177,73 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\brevealed\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
 	"\apatches\x18\x14 \x01(\x04R\apatches\x123\n" +
-	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12/\n" +
+	"\x05dirty\x18* \x01(\v2\x19.ledgerline.wire.DirtyLogR\x05dirty\x12-\n" +
+	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x125\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"W\n" +
+	"\bDirtyLog\x12\x1d\n" +
+	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\"\xa0\x03\n" +
+	"\x04Copy\x12#\n" +
+	"\x06parent\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06parent\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x18\n" +
+	"\ascanned\x18\x03 \x01(\bR\ascanned\x12#\n" +
+	"\bfollowed\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\bfollowed\x122\n" +
+	"\aread_at\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n" +
+	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x12\x14\n" +
+	"\x05exact\x18\b \x01(\bR\x05exact\x123\n" +
+	"\aexpired\x18\t \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x12-\n" +
+	"\x04kept\x18\n" +
+	" \x03(\v2\x19.ledgerline.wire.TimeSpanR\x04kept\x12\x12\n" +
+	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"j\n" +
+	"\x05Final\x12*\n" +
+	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x125\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"E\n" +
+	"\x04Pull\x12)\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa3\x01\n" +
+	"\x06Pulled\x12%\n" +
+	"\x02to\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x02to\x12.\n" +
+	"\achanged\x18\x02 \x03(\v2\x14.ledgerline.wire.RowR\achanged\x12.\n" +
+	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"-\n" +
+	"\x03Row\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"u\n" +
+	"\aCapture\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\x87\x01\n" +
+	"\fStoredChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
+	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
+	"\apatched\x18\x05 \x01(\bR\apatched\"\xb6\x01\n" +
+	"\bCaptured\x12\x0e\n" +
+	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
+	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\x124\n" +
+	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\"6\n" +
+	"\rEndedTimeline\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
+	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\"\xad\x01\n" +
+	"\aAdvance\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12&\n" +
+	"\x0fdrop_through_us\x18\x03 \x01(\x03R\rdropThroughUs\x12 \n" +
+	"\fdrop_from_us\x18\x04 \x01(\x03R\n" +
+	"dropFromUs\x12#\n" +
+	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\"w\n" +
+	"\x04Load\x12#\n" +
+	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecordsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -1219,7 +2258,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1234,36 +2273,69 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
 	(*TimeSpan)(nil),          // 11: ledgerline.wire.TimeSpan
 	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 16: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
+	(*DirtyLog)(nil),          // 13: ledgerline.wire.DirtyLog
+	(*Copy)(nil),              // 14: ledgerline.wire.Copy
+	(*Final)(nil),             // 15: ledgerline.wire.Final
+	(*Pull)(nil),              // 16: ledgerline.wire.Pull
+	(*Pulled)(nil),            // 17: ledgerline.wire.Pulled
+	(*Row)(nil),               // 18: ledgerline.wire.Row
+	(*Capture)(nil),           // 19: ledgerline.wire.Capture
+	(*StoredChange)(nil),      // 20: ledgerline.wire.StoredChange
+	(*Captured)(nil),          // 21: ledgerline.wire.Captured
+	(*EndedTimeline)(nil),     // 22: ledgerline.wire.EndedTimeline
+	(*Advance)(nil),           // 23: ledgerline.wire.Advance
+	(*Load)(nil),              // 24: ledgerline.wire.Load
+	(*api.Table)(nil),         // 25: ledgerline.v1.Table
+	(*Attempt)(nil),           // 26: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 27: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 28: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 29: ledgerline.v1.Unindexable
+	(*Position)(nil),          // 30: ledgerline.wire.Position
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	25, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	8,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
-	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	14, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	5,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	3,  // 8: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	5,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	15, // 11: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	17, // 12: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	11, // 13: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 14: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	8,  // 15: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	10, // 16: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	11, // 17: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 3: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
+	23, // 4: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
+	24, // 5: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
+	0,  // 6: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	26, // 7: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	5,  // 8: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	27, // 9: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	28, // 10: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	3,  // 11: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	19, // 12: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
+	5,  // 13: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	28, // 14: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	27, // 15: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	29, // 16: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	11, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	26, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	8,  // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	10, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	11, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	13, // 22: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	14, // 23: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	21, // 24: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	30, // 25: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	15, // 26: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	11, // 27: ledgerline.wire.Copy.expired:type_name -> ledgerline.wire.TimeSpan
+	11, // 28: ledgerline.wire.Copy.kept:type_name -> ledgerline.wire.TimeSpan
+	25, // 29: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	21, // 30: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	14, // 31: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	14, // 32: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	18, // 33: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	18, // 34: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	20, // 35: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	22, // 36: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	18, // 37: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1278,7 +2350,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,8 +79,10 @@ func (Detour_Kind) EnumDescriptor() ([]byte, []int) {
 // Frame is all that one node has to say to another at one moment. Frames may
 // be concatenated, and may be lost.
 type Frame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelopes     []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// That of the sender's copy of the catalog.
+	Timeline      uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,13 @@ func (x *Frame) GetEnvelopes() []*Envelope {
 	return nil
 }
 
+func (x *Frame) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // Envelope goes from one shard's replica to another's. Shard 0 is the node itself.
 type Envelope struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -153,6 +162,8 @@ type Envelope struct {
 	//	*Envelope_CrashVector
 	//	*Envelope_Cancel
 	//	*Envelope_Detour
+	//	*Envelope_Canvass
+	//	*Envelope_Holding
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -370,6 +381,24 @@ func (x *Envelope) GetDetour() *Detour {
 	return nil
 }
 
+func (x *Envelope) GetCanvass() *Canvass {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Canvass); ok {
+			return x.Canvass
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetHolding() *Holding {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Holding); ok {
+			return x.Holding
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -431,6 +460,14 @@ type Envelope_Detour struct {
 	Detour *Detour `protobuf:"bytes,60,opt,name=detour,proto3,oneof"`
 }
 
+type Envelope_Canvass struct {
+	Canvass *Canvass `protobuf:"bytes,70,opt,name=canvass,proto3,oneof"`
+}
+
+type Envelope_Holding struct {
+	Holding *Holding `protobuf:"bytes,71,opt,name=holding,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_ReadIndex) isEnvelope_Body() {}
@@ -459,16 +496,19 @@ func (*Envelope_Cancel) isEnvelope_Body() {}
 
 func (*Envelope_Detour) isEnvelope_Body() {}
 
+func (*Envelope_Canvass) isEnvelope_Body() {}
+
+func (*Envelope_Holding) isEnvelope_Body() {}
+
 // Detour goes from one node to another along a path of its own choosing. It is a frame's only envelope.
 type Detour struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Detour_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.Detour_Kind" json:"kind,omitempty"`
 	// From the sender to the node that it is for, both included.
 	Path []api.NodeID `protobuf:"varint,2,rep,packed,name=path,proto3" json:"path,omitempty"`
-	// What a connection's handshake would say: the stores at the two ends, and the eras of the sender's catalog.
-	FromStore uint64   `protobuf:"fixed64,3,opt,name=from_store,json=fromStore,proto3" json:"from_store,omitempty"`
-	ToStore   uint64   `protobuf:"fixed64,4,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
-	Eras      []uint64 `protobuf:"varint,5,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	// What a connection's handshake would say: the stores at the two ends.
+	FromStore uint64 `protobuf:"fixed64,3,opt,name=from_store,json=fromStore,proto3" json:"from_store,omitempty"`
+	ToStore   uint64 `protobuf:"fixed64,4,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	// With a search: how many more nodes it may be passed to, each to be added before the last.
 	Budget        uint32 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`
 	Frame         []byte `protobuf:"bytes,7,opt,name=frame,proto3" json:"frame,omitempty"`
@@ -534,13 +574,6 @@ func (x *Detour) GetToStore() uint64 {
 	return 0
 }
 
-func (x *Detour) GetEras() []uint64 {
-	if x != nil {
-		return x.Eras
-	}
-	return nil
-}
-
 func (x *Detour) GetBudget() uint32 {
 	if x != nil {
 		return x.Budget
@@ -589,6 +622,9 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_Pull
+	//	*Request_Changes
+	//	*Request_Load
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -848,6 +884,33 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetPull() *Pull {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Pull); ok {
+			return x.Pull
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetChanges() *api.ShardChangesRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetLoad() *api.LoadRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -939,6 +1002,18 @@ type Request_AwaitIntents struct {
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
 }
 
+type Request_Pull struct {
+	Pull *Pull `protobuf:"bytes,62,opt,name=pull,proto3,oneof"`
+}
+
+type Request_Changes struct {
+	Changes *api.ShardChangesRequest `protobuf:"bytes,70,opt,name=changes,proto3,oneof"`
+}
+
+type Request_Load struct {
+	Load *api.LoadRequest `protobuf:"bytes,71,opt,name=load,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -980,6 +1055,12 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_Pull) isRequest_Op() {}
+
+func (*Request_Changes) isRequest_Op() {}
+
+func (*Request_Load) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1041,6 +1122,8 @@ type Reply struct {
 	// The answer did not come from the leader, but from a replica that names this node as that, if any.
 	Follower bool       `protobuf:"varint,2,opt,name=follower,proto3" json:"follower,omitempty"`
 	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	// To a claim: its value may have been let go as late as this, so the write must get a later commit time.
+	ReleasedUs int64 `protobuf:"varint,71,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -1058,6 +1141,8 @@ type Reply struct {
 	//	*Reply_Inspect
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
+	//	*Reply_Pulled
+	//	*Reply_Changes
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1110,6 +1195,13 @@ func (x *Reply) GetFollower() bool {
 func (x *Reply) GetLeader() api.NodeID {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+func (x *Reply) GetReleasedUs() int64 {
+	if x != nil {
+		return x.ReleasedUs
 	}
 	return 0
 }
@@ -1256,6 +1348,24 @@ func (x *Reply) GetChunk() *ChunkReply {
 	return nil
 }
 
+func (x *Reply) GetPulled() *Pulled {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Pulled); ok {
+			return x.Pulled
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetChanges() *api.ShardChangesReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1321,6 +1431,14 @@ type Reply_Chunk struct {
 	Chunk *ChunkReply `protobuf:"bytes,31,opt,name=chunk,proto3,oneof"`
 }
 
+type Reply_Pulled struct {
+	Pulled *Pulled `protobuf:"bytes,62,opt,name=pulled,proto3,oneof"`
+}
+
+type Reply_Changes struct {
+	Changes *api.ShardChangesReply `protobuf:"bytes,70,opt,name=changes,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1351,13 +1469,18 @@ func (*Reply_CheckReplicas) isReply_Result() {}
 
 func (*Reply_Chunk) isReply_Result() {}
 
+func (*Reply_Pulled) isReply_Result() {}
+
+func (*Reply_Changes) isReply_Result() {}
+
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"\\\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xb7\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\"\xa3\t\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1385,16 +1508,17 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
 	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancel\x121\n" +
-	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detourB\x06\n" +
-	"\x04body\"\x8c\x02\n" +
+	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detour\x124\n" +
+	"\acanvass\x18F \x01(\v2\x18.ledgerline.wire.CanvassH\x00R\acanvass\x124\n" +
+	"\aholding\x18G \x01(\v2\x18.ledgerline.wire.HoldingH\x00R\aholdingB\x06\n" +
+	"\x04body\"\xf8\x01\n" +
 	"\x06Detour\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.ledgerline.wire.Detour.KindR\x04kind\x12\x1e\n" +
 	"\x04path\x18\x02 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04path\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x03 \x01(\x06R\tfromStore\x12\x19\n" +
-	"\bto_store\x18\x04 \x01(\x06R\atoStore\x12\x12\n" +
-	"\x04eras\x18\x05 \x03(\x04R\x04eras\x12\x16\n" +
+	"\bto_store\x18\x04 \x01(\x06R\atoStore\x12\x16\n" +
 	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x14\n" +
 	"\x05frame\x18\a \x01(\fR\x05frame\"4\n" +
 	"\x04Kind\x12\t\n" +
@@ -1403,7 +1527,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xe1\t\n" +
+	"\x06ANSWER\x10\x03\"\x80\v\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1432,17 +1556,22 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntentsB\x04\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x12+\n" +
+	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
+	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
+	"\x04load\x18G \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04loadB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xac\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xbe\b\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
 	"\x06leader\x18\n" +
 	" \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06leader\x121\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x1f\n" +
+	"\vreleased_us\x18G \x01(\x03R\n" +
+	"releasedUs\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +
@@ -1457,7 +1586,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\tmarked_by\x18\t \x01(\x06B\f\xca\xf3\x18\bLeaderIDH\x00R\bmarkedBy\x129\n" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
-	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
+	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunk\x121\n" +
+	"\x06pulled\x18> \x01(\v2\x17.ledgerline.wire.PulledH\x00R\x06pulled\x12<\n" +
+	"\achanges\x18F \x01(\v2 .ledgerline.v1.ShardChangesReplyH\x00R\achangesB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1493,37 +1624,44 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Checksum)(nil),                 // 15: ledgerline.wire.Checksum
 	(*PeerHeartbeat)(nil),            // 16: ledgerline.wire.PeerHeartbeat
 	(*CrashVector)(nil),              // 17: ledgerline.wire.CrashVector
-	(*api.WriteRequest)(nil),         // 18: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),           // 19: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),          // 20: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil),         // 21: ledgerline.v1.QueryRequest
-	(*Read)(nil),                     // 22: ledgerline.wire.Read
-	(*Fetch)(nil),                    // 23: ledgerline.wire.Fetch
-	(*Refreshes)(nil),                // 24: ledgerline.wire.Refreshes
-	(*Feed)(nil),                     // 25: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 26: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 27: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 28: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 29: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 30: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 35: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 41: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 42: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 47: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 48: ledgerline.wire.ChunkReply
+	(*Canvass)(nil),                  // 18: ledgerline.wire.Canvass
+	(*Holding)(nil),                  // 19: ledgerline.wire.Holding
+	(*api.WriteRequest)(nil),         // 20: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 21: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 22: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 23: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 24: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 25: ledgerline.wire.Fetch
+	(*Refreshes)(nil),                // 26: ledgerline.wire.Refreshes
+	(*Feed)(nil),                     // 27: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 28: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 29: ledgerline.wire.Chunk
+	(*api.Spread)(nil),               // 30: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 31: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 32: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 33: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
+	(*Pull)(nil),                     // 37: ledgerline.wire.Pull
+	(*api.ShardChangesRequest)(nil),  // 38: ledgerline.v1.ShardChangesRequest
+	(*api.LoadRequest)(nil),          // 39: ledgerline.v1.LoadRequest
+	(*api.Error)(nil),                // 40: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 41: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 42: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 43: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 44: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 45: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 46: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 47: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 48: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 49: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 50: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 51: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 52: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 53: ledgerline.wire.ChunkReply
+	(*Pulled)(nil),                   // 54: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 55: ledgerline.v1.ShardChangesReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1541,48 +1679,55 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	16, // 12: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
 	17, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
 	3,  // 14: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
-	0,  // 15: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
-	18, // 16: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	19, // 17: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	20, // 18: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	21, // 19: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	22, // 20: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	23, // 21: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	24, // 22: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
-	24, // 23: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
-	25, // 24: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	26, // 25: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	27, // 26: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	21, // 27: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	28, // 28: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	29, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	30, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	5,  // 31: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	31, // 32: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	32, // 33: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	33, // 34: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	34, // 35: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	21, // 36: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	35, // 37: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	36, // 38: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	37, // 39: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	38, // 40: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	39, // 41: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	40, // 42: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	25, // 43: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	41, // 44: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	42, // 45: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	43, // 46: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	44, // 47: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	45, // 48: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	46, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	47, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	48, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	18, // 15: ledgerline.wire.Envelope.canvass:type_name -> ledgerline.wire.Canvass
+	19, // 16: ledgerline.wire.Envelope.holding:type_name -> ledgerline.wire.Holding
+	0,  // 17: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
+	20, // 18: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	21, // 19: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	22, // 20: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	23, // 21: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	24, // 22: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	25, // 23: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	26, // 24: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
+	26, // 25: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
+	27, // 26: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	28, // 27: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	29, // 28: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	23, // 29: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	30, // 30: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	31, // 31: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	32, // 32: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	5,  // 33: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	33, // 34: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	34, // 35: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	35, // 36: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	36, // 37: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	37, // 38: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
+	38, // 39: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	39, // 40: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
+	23, // 41: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	40, // 42: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	41, // 43: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	42, // 44: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	43, // 45: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	44, // 46: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	45, // 47: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	27, // 48: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	46, // 49: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	47, // 50: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	48, // 51: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	49, // 52: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	50, // 53: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	51, // 54: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	52, // 55: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	53, // 56: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	54, // 57: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	55, // 58: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1590,6 +1735,7 @@ func file_internal_wire_envelope_proto_init() {
 	if File_internal_wire_envelope_proto != nil {
 		return
 	}
+	file_internal_wire_basestate_proto_init()
 	file_internal_wire_catalog_proto_init()
 	file_internal_wire_consistency_proto_init()
 	file_internal_wire_index_proto_init()
@@ -1610,6 +1756,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_CrashVector)(nil),
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Detour)(nil),
+		(*Envelope_Canvass)(nil),
+		(*Envelope_Holding)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Write)(nil),
@@ -1633,6 +1781,9 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_Pull)(nil),
+		(*Request_Changes)(nil),
+		(*Request_Load)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -1650,6 +1801,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Inspect)(nil),
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
+		(*Reply_Pulled)(nil),
+		(*Reply_Changes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

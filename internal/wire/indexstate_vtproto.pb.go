@@ -55,6 +55,13 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 		}
 		r.Vouched = tmpContainer
 	}
+	if rhs := m.Cutover; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ReshardStep }); ok {
+			r.Cutover = vtpb.CloneVT()
+		} else {
+			r.Cutover = proto.Clone(rhs).(*api.ReshardStep)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -75,6 +82,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Lost = m.Lost
 	r.Retired = m.Retired
 	r.Changes = m.Changes
+	r.ReleasedUs = m.ReleasedUs
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -231,6 +239,13 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 				return false
 			}
 		}
+	}
+	if equal, ok := interface{}(this.Cutover).(interface{ EqualVT(*api.ReshardStep) bool }); ok {
+		if !equal.EqualVT(that.Cutover) {
+			return false
+		}
+	} else if !proto.Equal(this.Cutover, that.Cutover) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -395,6 +410,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 			}
 		}
 	}
+	if this.ReleasedUs != that.ReleasedUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -456,6 +474,30 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cutover != nil {
+		if vtmsg, ok := interface{}(m.Cutover).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Cutover)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
@@ -622,6 +664,13 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
@@ -959,6 +1008,16 @@ func (m *IndexCommand) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Cutover != nil {
+		if size, ok := interface{}(m.Cutover).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Cutover)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1056,6 +1115,9 @@ func (m *IndexState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReleasedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1120,7 +1182,7 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Source |= uint32(b&0x7F) << shift
+				m.Source |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1433,6 +1495,50 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Vouched = append(m.Vouched, &Incarnation{})
 			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cutover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cutover == nil {
+				m.Cutover = &api.ReshardStep{}
+			}
+			if unmarshal, ok := interface{}(m.Cutover).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Cutover); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -2217,6 +2323,25 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)
+			}
+			m.ReleasedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2282,7 +2407,7 @@ func (m *ChunkAhead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Source |= uint32(b&0x7F) << shift
+				m.Source |= api.ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

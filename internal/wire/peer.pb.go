@@ -217,9 +217,7 @@ type Hello struct {
 	Node  api.NodeID `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Store uint64     `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The data format that the caller knows its cluster to be at. Those that it can read are in `from`.
-	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
-	// The eras in its copy of the catalog.
-	Eras          []uint64 `protobuf:"fixed64,21,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,21 +287,13 @@ func (x *Hello) GetFormat() uint32 {
 	return 0
 }
 
-func (x *Hello) GetEras() []uint64 {
-	if x != nil {
-		return x.Eras
-	}
-	return nil
-}
-
 // Welcome answers a Hello. Frames follow only if it is accepted.
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Accepted bool                   `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// As in Hello.
-	Format        uint32   `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
-	Eras          []uint64 `protobuf:"fixed64,21,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,23 +349,18 @@ func (x *Welcome) GetFormat() uint32 {
 	return 0
 }
 
-func (x *Welcome) GetEras() []uint64 {
-	if x != nil {
-		return x.Eras
-	}
-	return nil
-}
-
 // Inspection is what a node would tell the catalog of its replicas.
 type Inspection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Disk          *api.Disk              `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
-	Reports       []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
-	Damage        *api.Damage            `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Replicas uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Disk     *api.Disk              `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
+	Reports  []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	Damage   *api.Damage            `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	// That of the node's copy of the catalog.
+	CatalogVersion uint64 `protobuf:"varint,4,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -443,6 +428,13 @@ func (x *Inspection) GetDamage() *api.Damage {
 	return nil
 }
 
+func (x *Inspection) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -460,27 +452,26 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x06wanted\"q\n" +
 	"\rDiscoverReply\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12)\n" +
-	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\xac\x01\n" +
+	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\x98\x01\n" +
 	"\x05Hello\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x12\n" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12\x1e\n" +
 	"\x04node\x18\x02 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\x12\x12\n" +
-	"\x04eras\x18\x15 \x03(\x06R\x04eras\"\x88\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"t\n" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\x12\x12\n" +
-	"\x04eras\x18\x15 \x03(\x06R\x04eras\"\xea\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\x93\x02\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
-	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage2\xe3\x03\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12'\n" +
+	"\x0fcatalog_version\x18\x04 \x01(\x04R\x0ecatalogVersion2\xe3\x03\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +

@@ -22,6 +22,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Holding_Answer int32
+
+const (
+	Holding_QUESTION Holding_Answer = 0
+	// It has neither a state nor entries, and knows of no damage.
+	Holding_NOTHING Holding_Answer = 1
+	// It has a state, by which it is a voter.
+	Holding_VOTER Holding_Answer = 2
+	// It has a state, by which it is no voter.
+	Holding_LEARNER Holding_Answer = 3
+	Holding_OTHER   Holding_Answer = 4
+)
+
+// Enum value maps for Holding_Answer.
+var (
+	Holding_Answer_name = map[int32]string{
+		0: "QUESTION",
+		1: "NOTHING",
+		2: "VOTER",
+		3: "LEARNER",
+		4: "OTHER",
+	}
+	Holding_Answer_value = map[string]int32{
+		"QUESTION": 0,
+		"NOTHING":  1,
+		"VOTER":    2,
+		"LEARNER":  3,
+		"OTHER":    4,
+	}
+)
+
+func (x Holding_Answer) Enum() *Holding_Answer {
+	p := new(Holding_Answer)
+	*p = x
+	return p
+}
+
+func (x Holding_Answer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Holding_Answer) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (Holding_Answer) Type() protoreflect.EnumType {
+	return &file_internal_wire_replica_proto_enumTypes[0]
+}
+
+func (x Holding_Answer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Holding_Answer.Descriptor instead.
+func (Holding_Answer) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -710,8 +768,10 @@ type ReplicaMeta struct {
 	PlanAtGiveUp *api.Shard `protobuf:"bytes,14,opt,name=plan_at_give_up,json=planAtGiveUp,proto3" json:"plan_at_give_up,omitempty"`
 	// Its recovery target, if it has had one and has not been normal since, and the incarnation of its node then.
 	// While that lasts, the target covers all that an old disk may have forgotten.
-	Target        *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
-	TargetIn      uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
+	Target   *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
+	TargetIn uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
+	// Only for the catalog: it has recovered, and no leader has confirmed the node's view since.
+	Guarded       bool `protobuf:"varint,70,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +902,13 @@ func (x *ReplicaMeta) GetTargetIn() uint64 {
 		return x.TargetIn
 	}
 	return 0
+}
+
+func (x *ReplicaMeta) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 type LogEnd struct {
@@ -1162,6 +1229,130 @@ func (x *CrashVector) GetVector() []*Incarnation {
 	return nil
 }
 
+// Canvass asks a node whether it has a later copy of the catalog than some version. It sends that copy, or else answers.
+type Canvass struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Answer  bool                   `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Whoever answers must not take a later copy from a node that has not been asked.
+	Binding       bool `protobuf:"varint,3,opt,name=binding,proto3" json:"binding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Canvass) Reset() {
+	*x = Canvass{}
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Canvass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Canvass) ProtoMessage() {}
+
+func (x *Canvass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
+func (*Canvass) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Canvass) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Canvass) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *Canvass) GetBinding() bool {
+	if x != nil {
+		return x.Binding
+	}
+	return false
+}
+
+// Holding is a dormant replica's question to a member of its shard, or the answer: what does that hold?
+type Holding struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member api.ReplicaID          `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The version of the Shard object that lists the member.
+	PlacementVersion uint64         `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	Answer           Holding_Answer `protobuf:"varint,3,opt,name=answer,proto3,enum=ledgerline.wire.Holding_Answer" json:"answer,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Holding) GetMember() api.ReplicaID {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Holding) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
+	}
+	return 0
+}
+
+func (x *Holding) GetAnswer() Holding_Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return Holding_QUESTION
+}
+
 // RejoinQuery asks a replica to record the asker's new incarnation, and to say where it stands.
 type RejoinQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1171,13 +1362,17 @@ type RejoinQuery struct {
 	// That of the newest group that the asker knows. A node whose catalog is
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Where the asker's log ends.
+	End *LogEnd `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// It asks a learner for what that has beyond there, since no voter has it.
+	Fetch         bool `protobuf:"varint,6,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1384,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1397,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1233,6 +1428,20 @@ func (x *RejoinQuery) GetPlacementVersion() uint64 {
 	return 0
 }
 
+func (x *RejoinQuery) GetEnd() *LogEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RejoinQuery) GetFetch() bool {
+	if x != nil {
+		return x.Fetch
+	}
+	return false
+}
+
 // RejoinAnswer is sent once all that it says is durable.
 type RejoinAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1258,14 +1467,16 @@ type RejoinAnswer struct {
 	// The shard in its node's copy of the catalog. While the catalog is down, the asker has no other way to a newer one.
 	Plan *api.Shard `protobuf:"bytes,13,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Its disk may be an old copy, but has forgotten nothing that a log which ends here lacks.
-	Target        *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
+	Target *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
+	// Only from a replica that reports no log, since it has no vote: the last entry that it can bring the asker up to.
+	Learned       *LogEnd `protobuf:"bytes,70,opt,name=learned,proto3" json:"learned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1488,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1501,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -1398,13 +1609,21 @@ func (x *RejoinAnswer) GetTarget() *LogEnd {
 	return nil
 }
 
+func (x *RejoinAnswer) GetLearned() *LogEnd {
+	if x != nil {
+		return x.Learned
+	}
+	return nil
+}
+
 type SnapshotChunk struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	From     api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To       api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term     api.Term               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Transfer uint64                 `protobuf:"fixed64,4,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Sequence uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The leader's term, or 0 from a learner.
+	Term     api.Term `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Transfer uint64   `protobuf:"fixed64,4,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Sequence uint64   `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The first chunk has only this: the state's Applied.
 	Position []byte `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// In order. Either all of them have pairs, or all have digests and adjoin.
@@ -1416,7 +1635,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1647,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1660,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -1514,7 +1733,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1745,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1758,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -1585,7 +1804,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1816,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1829,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1678,7 +1897,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1909,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1922,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -1851,7 +2070,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xbd\x04\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xd7\x04\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1868,7 +2087,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12;\n" +
 	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\x12/\n" +
 	"\x06target\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12\x1b\n" +
-	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\"<\n" +
+	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\x12\x18\n" +
+	"\aguarded\x18F \x01(\bR\aguarded\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
@@ -1890,12 +2110,28 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vCrashVector\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xb2\x01\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"U\n" +
+	"\aCanvass\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
+	"\abinding\x18\x03 \x01(\bR\abinding\"\xde\x01\n" +
+	"\aHolding\x12%\n" +
+	"\x06member\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06member\x12+\n" +
+	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x127\n" +
+	"\x06answer\x18\x03 \x01(\x0e2\x1f.ledgerline.wire.Holding.AnswerR\x06answer\"F\n" +
+	"\x06Answer\x12\f\n" +
+	"\bQUESTION\x10\x00\x12\v\n" +
+	"\aNOTHING\x10\x01\x12\t\n" +
+	"\x05VOTER\x10\x02\x12\v\n" +
+	"\aLEARNER\x10\x03\x12\t\n" +
+	"\x05OTHER\x10\x04\"\xf3\x01\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xda\x04\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12)\n" +
+	"\x03end\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x03end\x12\x14\n" +
+	"\x05fetch\x18\x06 \x01(\bR\x05fetch\"\x8d\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -1914,7 +2150,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
 	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
-	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\"\x8f\x02\n" +
+	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x121\n" +
+	"\alearned\x18F \x01(\v2\x17.ledgerline.wire.LogEndR\alearned\"\x8f\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1962,66 +2199,73 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
-	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
-	(*ReadIndex)(nil),       // 2: ledgerline.wire.ReadIndex
-	(*Asked)(nil),           // 3: ledgerline.wire.Asked
-	(*Leadership)(nil),      // 4: ledgerline.wire.Leadership
-	(*Group)(nil),           // 5: ledgerline.wire.Group
-	(*GroupChange)(nil),     // 6: ledgerline.wire.GroupChange
-	(*Applied)(nil),         // 7: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
-	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
-	(*Mend)(nil),            // 10: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 11: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 12: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 13: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 14: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 15: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 17: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 18: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 19: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 20: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 21: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 22: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 23: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 24: ledgerline.v1.Disk.State
+	(Holding_Answer)(0),     // 0: ledgerline.wire.Holding.Answer
+	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
+	(*RaftEntry)(nil),       // 2: ledgerline.wire.RaftEntry
+	(*ReadIndex)(nil),       // 3: ledgerline.wire.ReadIndex
+	(*Asked)(nil),           // 4: ledgerline.wire.Asked
+	(*Leadership)(nil),      // 5: ledgerline.wire.Leadership
+	(*Group)(nil),           // 6: ledgerline.wire.Group
+	(*GroupChange)(nil),     // 7: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 8: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 9: ledgerline.wire.ReplicaMeta
+	(*LogEnd)(nil),          // 10: ledgerline.wire.LogEnd
+	(*Mend)(nil),            // 11: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 12: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 13: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 14: ledgerline.wire.CrashVector
+	(*Canvass)(nil),         // 15: ledgerline.wire.Canvass
+	(*Holding)(nil),         // 16: ledgerline.wire.Holding
+	(*RejoinQuery)(nil),     // 17: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 18: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 19: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 20: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 21: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 22: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 23: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 24: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 25: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 26: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 27: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
-	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	20, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	20, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	20, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	20, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	5,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	21, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	22, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	9,  // 13: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	9,  // 14: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 15: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 17: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 18: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 19: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 20: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 21: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 22: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	9,  // 23: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	17, // 24: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	24, // 25: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
+	4,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
+	23, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	23, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	23, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	23, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	6,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	24, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	25, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	6,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	13, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	10, // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	10, // 13: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	10, // 14: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	2,  // 15: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	13, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	0,  // 17: ledgerline.wire.Holding.answer:type_name -> ledgerline.wire.Holding.Answer
+	13, // 18: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	10, // 19: ledgerline.wire.RejoinQuery.end:type_name -> ledgerline.wire.LogEnd
+	13, // 20: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	6,  // 21: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	7,  // 22: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	10, // 23: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 24: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	10, // 25: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	10, // 26: ledgerline.wire.RejoinAnswer.learned:type_name -> ledgerline.wire.LogEnd
+	20, // 27: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	27, // 28: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -2034,13 +2278,14 @@ func file_internal_wire_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   20,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_replica_proto_goTypes,
 		DependencyIndexes: file_internal_wire_replica_proto_depIdxs,
+		EnumInfos:         file_internal_wire_replica_proto_enumTypes,
 		MessageInfos:      file_internal_wire_replica_proto_msgTypes,
 	}.Build()
 	File_internal_wire_replica_proto = out.File

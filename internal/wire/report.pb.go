@@ -49,9 +49,16 @@ type Report struct {
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
 	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
-	Load          *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Load *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	// About how much disk the leader's replica takes, or 0 until it has looked.
+	Bytes uint64 `protobuf:"varint,31,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Only from the catalog.
+	Progress []*api.Progress `protobuf:"bytes,50,rep,name=progress,proto3" json:"progress,omitempty"`
+	// Unless 0, the log has followed this version of the shard's placement, which is later than the one in the node's view.
+	PlacementAhead uint64    `protobuf:"varint,61,opt,name=placement_ahead,json=placementAhead,proto3" json:"placement_ahead,omitempty"`
+	Unlisted       *Unlisted `protobuf:"bytes,62,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -175,6 +182,113 @@ func (x *Report) GetLoad() uint32 {
 	return 0
 }
 
+func (x *Report) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Report) GetProgress() []*api.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Report) GetPlacementAhead() uint64 {
+	if x != nil {
+		return x.PlacementAhead
+	}
+	return 0
+}
+
+func (x *Report) GetUnlisted() *Unlisted {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
+// Unlisted is a dormant replica of a shard that has moved away from it.
+type Unlisted struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica api.ReplicaID          `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The voters by its state, and the Raft index of that state.
+	Voters  []*api.Member `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	Applied uint64        `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Unless 0, every member in this version of the Shard object has said that it is no voter. The learners have a state, and the rest hold nothing.
+	NoVoterIn     uint64          `protobuf:"varint,4,opt,name=no_voter_in,json=noVoterIn,proto3" json:"no_voter_in,omitempty"`
+	Learners      []api.ReplicaID `protobuf:"varint,5,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unlisted) Reset() {
+	*x = Unlisted{}
+	mi := &file_internal_wire_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unlisted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unlisted) ProtoMessage() {}
+
+func (x *Unlisted) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unlisted.ProtoReflect.Descriptor instead.
+func (*Unlisted) Descriptor() ([]byte, []int) {
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Unlisted) GetReplica() api.ReplicaID {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Unlisted) GetVoters() []*api.Member {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Unlisted) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Unlisted) GetNoVoterIn() uint64 {
+	if x != nil {
+		return x.NoVoterIn
+	}
+	return 0
+}
+
+func (x *Unlisted) GetLearners() []api.ReplicaID {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
 type BaseReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the Table object that the shard has logged. It keeps the
@@ -187,13 +301,23 @@ type BaseReport struct {
 	IdempotencyRecords uint64 `protobuf:"varint,5,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
 	// Once it has logged that its table is being dropped: the latest time in any request id that it has decided.
 	LastRequestMs int64 `protobuf:"varint,12,opt,name=last_request_ms,json=lastRequestMs,proto3" json:"last_request_ms,omitempty"`
+	// It is a child that does not yet serve, and has all but the last moment's changes of its parents.
+	CaughtUp bool `protobuf:"varint,42,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// It is a parent whose dirty log has outgrown its bound, so that its children cannot follow it.
+	DirtyLogFull bool `protobuf:"varint,43,opt,name=dirty_log_full,json=dirtyLogFull,proto3" json:"dirty_log_full,omitempty"`
+	// It is a parent that has logged its fence.
+	Fenced bool `protobuf:"varint,44,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// It is a child that serves, and whose parents are still listed. These replicas' logs have all its rows.
+	Filled []api.ReplicaID `protobuf:"varint,45,rep,packed,name=filled,proto3" json:"filled,omitempty"`
+	// Of the changes that it keeps for a feed or a backup.
+	CapturedBytes uint64 `protobuf:"varint,50,opt,name=captured_bytes,json=capturedBytes,proto3" json:"captured_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseReport) Reset() {
 	*x = BaseReport{}
-	mi := &file_internal_wire_report_proto_msgTypes[1]
+	mi := &file_internal_wire_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +329,7 @@ func (x *BaseReport) String() string {
 func (*BaseReport) ProtoMessage() {}
 
 func (x *BaseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_report_proto_msgTypes[1]
+	mi := &file_internal_wire_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +342,7 @@ func (x *BaseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseReport.ProtoReflect.Descriptor instead.
 func (*BaseReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_report_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BaseReport) GetTableVersion() uint64 {
@@ -263,6 +387,41 @@ func (x *BaseReport) GetLastRequestMs() int64 {
 	return 0
 }
 
+func (x *BaseReport) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *BaseReport) GetDirtyLogFull() bool {
+	if x != nil {
+		return x.DirtyLogFull
+	}
+	return false
+}
+
+func (x *BaseReport) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *BaseReport) GetFilled() []api.ReplicaID {
+	if x != nil {
+		return x.Filled
+	}
+	return nil
+}
+
+func (x *BaseReport) GetCapturedBytes() uint64 {
+	if x != nil {
+		return x.CapturedBytes
+	}
+	return 0
+}
+
 type ScanReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -276,7 +435,7 @@ type ScanReport struct {
 
 func (x *ScanReport) Reset() {
 	*x = ScanReport{}
-	mi := &file_internal_wire_report_proto_msgTypes[2]
+	mi := &file_internal_wire_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +447,7 @@ func (x *ScanReport) String() string {
 func (*ScanReport) ProtoMessage() {}
 
 func (x *ScanReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_report_proto_msgTypes[2]
+	mi := &file_internal_wire_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +460,7 @@ func (x *ScanReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReport.ProtoReflect.Descriptor instead.
 func (*ScanReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_report_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScanReport) GetBuild() api.BuildID {
@@ -345,16 +504,26 @@ type IndexReport struct {
 	Retired bool    `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
 	LagMs   *uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// The values whose first bucket is here.
-	Spreads       []*api.Spread `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	Intents       uint64        `protobuf:"varint,7,opt,name=intents,proto3" json:"intents,omitempty"`
-	Changes       uint64        `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	Spreads []*api.Spread `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	Intents uint64        `protobuf:"varint,7,opt,name=intents,proto3" json:"intents,omitempty"`
+	Changes uint64        `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Those of its sources that are not among the ranges of this version of the table.
+	TableVersion  uint64        `protobuf:"varint,42,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	FormerSources []api.ShardID `protobuf:"varint,43,rep,packed,name=former_sources,json=formerSources,proto3" json:"former_sources,omitempty"`
+	// Only of a shadow: the shard would answer queries, and as fast as it ever will: it is current with every source, and has their leases.
+	Warm bool `protobuf:"varint,30,opt,name=warm,proto3" json:"warm,omitempty"`
+	// The value that has lately caused most of the shard's queries and changes, if any stands out, and its part of them.
+	Busiest      []byte  `protobuf:"bytes,31,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	BusiestShare float32 `protobuf:"fixed32,32,opt,name=busiest_share,json=busiestShare,proto3" json:"busiest_share,omitempty"`
+	// Those of the spreads whose values would lately have fitted one shard with ease.
+	Cool          []*api.Spread `protobuf:"bytes,33,rep,name=cool,proto3" json:"cool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexReport) Reset() {
 	*x = IndexReport{}
-	mi := &file_internal_wire_report_proto_msgTypes[3]
+	mi := &file_internal_wire_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +535,7 @@ func (x *IndexReport) String() string {
 func (*IndexReport) ProtoMessage() {}
 
 func (x *IndexReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_report_proto_msgTypes[3]
+	mi := &file_internal_wire_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +548,7 @@ func (x *IndexReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexReport.ProtoReflect.Descriptor instead.
 func (*IndexReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_report_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IndexReport) GetCovered() bool {
@@ -438,11 +607,53 @@ func (x *IndexReport) GetChanges() uint64 {
 	return 0
 }
 
+func (x *IndexReport) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *IndexReport) GetFormerSources() []api.ShardID {
+	if x != nil {
+		return x.FormerSources
+	}
+	return nil
+}
+
+func (x *IndexReport) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
+}
+
+func (x *IndexReport) GetBusiest() []byte {
+	if x != nil {
+		return x.Busiest
+	}
+	return nil
+}
+
+func (x *IndexReport) GetBusiestShare() float32 {
+	if x != nil {
+		return x.BusiestShare
+	}
+	return 0
+}
+
+func (x *IndexReport) GetCool() []*api.Spread {
+	if x != nil {
+		return x.Cool
+	}
+	return nil
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc1\x04\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xec\x05\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -458,8 +669,18 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
 	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x17\n" +
-	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
-	"\x05_load\"\xee\x01\n" +
+	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x12\x14\n" +
+	"\x05bytes\x18\x1f \x01(\x04R\x05bytes\x123\n" +
+	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12'\n" +
+	"\x0fplacement_ahead\x18= \x01(\x04R\x0eplacementAhead\x125\n" +
+	"\bunlisted\x18> \x01(\v2\x19.ledgerline.wire.UnlistedR\bunlistedB\a\n" +
+	"\x05_load\"\xc7\x01\n" +
+	"\bUnlisted\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12-\n" +
+	"\x06voters\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x1e\n" +
+	"\vno_voter_in\x18\x04 \x01(\x04R\tnoVoterIn\x12)\n" +
+	"\blearners\x18\x05 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\blearners\"\x97\x03\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -467,13 +688,18 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
 	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x12&\n" +
-	"\x0flast_request_ms\x18\f \x01(\x03R\rlastRequestMs\"\x95\x01\n" +
+	"\x0flast_request_ms\x18\f \x01(\x03R\rlastRequestMs\x12\x1b\n" +
+	"\tcaught_up\x18* \x01(\bR\bcaughtUp\x12$\n" +
+	"\x0edirty_log_full\x18+ \x01(\bR\fdirtyLogFull\x12\x16\n" +
+	"\x06fenced\x18, \x01(\bR\x06fenced\x12%\n" +
+	"\x06filled\x18- \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06filled\x12%\n" +
+	"\x0ecaptured_bytes\x182 \x01(\x04R\rcapturedBytes\"\x95\x01\n" +
 	"\n" +
 	"ScanReport\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\x9b\x02\n" +
+	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xf2\x03\n" +
 	"\vIndexReport\x12\x18\n" +
 	"\acovered\x18\x01 \x01(\bR\acovered\x128\n" +
 	"\n" +
@@ -484,7 +710,13 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x05 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12/\n" +
 	"\aspreads\x18\x06 \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aintents\x18\a \x01(\x04R\aintents\x12\x18\n" +
-	"\achanges\x18\b \x01(\x04R\achangesB\t\n" +
+	"\achanges\x18\b \x01(\x04R\achanges\x12#\n" +
+	"\rtable_version\x18* \x01(\x04R\ftableVersion\x122\n" +
+	"\x0eformer_sources\x18+ \x03(\rB\v\xca\xf3\x18\aShardIDR\rformerSources\x12\x12\n" +
+	"\x04warm\x18\x1e \x01(\bR\x04warm\x12\x18\n" +
+	"\abusiest\x18\x1f \x01(\fR\abusiest\x12#\n" +
+	"\rbusiest_share\x18  \x01(\x02R\fbusiestShare\x12)\n" +
+	"\x04cool\x18! \x03(\v2\x15.ledgerline.v1.SpreadR\x04coolB\t\n" +
 	"\a_lag_msB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -499,30 +731,37 @@ func file_internal_wire_report_proto_rawDescGZIP() []byte {
 	return file_internal_wire_report_proto_rawDescData
 }
 
-var file_internal_wire_report_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_report_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_report_proto_goTypes = []any{
 	(*Report)(nil),          // 0: ledgerline.wire.Report
-	(*BaseReport)(nil),      // 1: ledgerline.wire.BaseReport
-	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
-	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
-	(*api.Consistency)(nil), // 4: ledgerline.v1.Consistency
-	(*api.Unindexable)(nil), // 5: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 6: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
+	(*Unlisted)(nil),        // 1: ledgerline.wire.Unlisted
+	(*BaseReport)(nil),      // 2: ledgerline.wire.BaseReport
+	(*ScanReport)(nil),      // 3: ledgerline.wire.ScanReport
+	(*IndexReport)(nil),     // 4: ledgerline.wire.IndexReport
+	(*api.Consistency)(nil), // 5: ledgerline.v1.Consistency
+	(*api.Progress)(nil),    // 6: ledgerline.v1.Progress
+	(*api.Member)(nil),      // 7: ledgerline.v1.Member
+	(*api.Unindexable)(nil), // 8: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 9: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 10: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
-	1, // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
-	3, // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
-	4, // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
-	2, // 3: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	5, // 4: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	6, // 5: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	7, // 6: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
+	4,  // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
+	5,  // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
+	6,  // 3: ledgerline.wire.Report.progress:type_name -> ledgerline.v1.Progress
+	1,  // 4: ledgerline.wire.Report.unlisted:type_name -> ledgerline.wire.Unlisted
+	7,  // 5: ledgerline.wire.Unlisted.voters:type_name -> ledgerline.v1.Member
+	3,  // 6: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
+	8,  // 7: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	9,  // 8: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	10, // 9: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	10, // 10: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }
@@ -531,14 +770,14 @@ func file_internal_wire_report_proto_init() {
 		return
 	}
 	file_internal_wire_report_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_wire_report_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_wire_report_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_report_proto_rawDesc), len(file_internal_wire_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

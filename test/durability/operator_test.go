@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -106,12 +107,13 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 				restore()
 			}
 			if overtaken {
-				// The shards of the latest node wait for it, so its index shards cannot fetch.
-				l.restart(older...)
-				l.rewrite(kept, 60)
-				all = slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })
+				must(t, os.WriteFile(l.failpoints, []byte("index-fetch skip"), 0o600))
 			}
 			l.restart(all...)
+			if overtaken {
+				l.rewrite(kept, 60)
+				must(t, os.Remove(l.failpoints))
+			}
 			l.awaitStatus(func(status *api.StatusReply) error {
 				if !slices.ContainsFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Index.Build > before.Indexes[0].Index.Build }) {
 					return errors.New("the index has not been rebuilt")

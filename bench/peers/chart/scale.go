@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
@@ -33,25 +34,33 @@ func drawMachines(dir string) error {
 		return err
 	}
 	served, waits := newFigure("Throughput"+machinesNote, "operations per second, offered", "answered"),
-		newFigure("The slower of login and list"+machinesNote, "machines", "p99, ms")
-	byMachines, byRate := map[string]plotter.XYs{}, map[string]plotter.XYs{}
+		newFigure("The slower of login and list"+machinesNote, "operations per second, offered", "p99, ms; 60000 stands for errors")
+	answered, p99 := map[string]plotter.XYs{}, map[string]plotter.XYs{}
+	var clusters []string
 	for _, line := range lines[1:] {
 		cell := func(i int) float64 { v, _ := strconv.ParseFloat(line[i], 64); return v } // Some are empty.
-		byMachines[line[0]] = append(byMachines[line[0]], plotter.XY{X: cell(1), Y: cell(2)})
-		byRate[line[1]] = append(byRate[line[1]], plotter.XY{X: cell(0), Y: max(cell(4), cell(5))})
+		small, large, _ := strings.Cut(line[0], "+")
+		name := small + " machines"
+		if large != "" {
+			name += ", and " + large + " index nodes"
+		}
+		if answered[name] == nil {
+			clusters = append(clusters, name)
+		}
+		answered[name] = append(answered[name], plotter.XY{X: cell(1), Y: cell(2)})
+		p99[name] = append(p99[name], plotter.XY{X: cell(1), Y: max(cell(4), cell(5))})
 	}
-	for _, machines := range []string{"30", "100", "300"} {
-		served.add(machines+" machines", byMachines[machines])
+	for _, name := range clusters {
+		served.add(name, answered[name])
+		waits.add(name, p99[name])
 	}
-	for _, rate := range []string{"8000", "16000"} {
-		waits.add(rate+" a second", byRate[rate])
-	}
-	served.Y.Min, waits.Y.Min, waits.X.Tick.Marker = 0, 0, ticks(30, 100, 300)
+	served.Y.Min, waits.Legend.Top, waits.Legend.Left = 0, false, false
+	waits.Y.Scale, waits.Y.Tick.Marker = plot.LogScale{}, ticks(10, 30, 100, 300, 1000, 60_000)
 	return errors.Join(served.save(dir, "throughput.svg"), waits.save(dir, "p99.svg"))
 }
 
 func drawFaults(dir string) error {
-	file, err := os.Open(filepath.Join(dir, "300-faults.json.gz"))
+	file, err := os.Open(filepath.Join(dir, "300-cut-2.json.gz"))
 	if err != nil {
 		return err
 	}
@@ -64,8 +73,8 @@ func drawFaults(dir string) error {
 	if err := json.NewDecoder(text).Decode(&run); err != nil {
 		return err
 	}
-	f := newFigure("Faults at 16,000 a second on 300"+machinesNote,
-		"seconds. 20: power loss and a freeze. 25 to 36: a build. 75 to 95: a zone is cut off.\n100: its leaders return. 135: a machine of the catalog loses power.", "p99, ms; 60000 stands for errors")
+	f := newFigure("A zone is cut off at 100,000 a second, with 15 index nodes and 300"+machinesNote,
+		"seconds. The cut lasts from 22 to 49. Until 18 the bare round trips were as slow as the lookups.", "p99, ms; 60000 stands for errors")
 	f.Y.Scale, f.Y.Tick.Marker = plot.LogScale{}, ticks(10, 30, 100, 300, 1000, 3000, 10_000, 60_000)
 	for _, kind := range []report.Kind{report.Login, report.List, report.Close} {
 		var points plotter.XYs

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
@@ -44,7 +45,7 @@ type Gateway struct{ *dispatch.Dispatcher }
 // New returns a gateway, which dials other nodes when it first has something for them.
 func New(cfg Config) *Gateway {
 	node := local{cfg}
-	return &Gateway{dispatch.New(dispatch.Config{TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, ReadCatalog: node.readCatalog, Local: node})}
+	return &Gateway{dispatch.New(dispatch.Config{TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, ReadCatalog: node.readCatalog, NoteProgress: node.noteProgress, Local: node})}
 }
 
 // local is the dispatch.Local of this node.
@@ -60,7 +61,7 @@ func (l local) ClusterTime() time.Time        { return l.Host.ClusterTime() }
 func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply)) {
 	req, err := wire.FromNative(native)
 	memory := new(l.Memory.For(quota.Account(native.Account)))
-	if err == nil && !memory.Grow(limits.AtShard(native.SizeVT(), len(native.Query.GetFilter())+len(native.Query.GetTokens()))) {
+	if err == nil && !memory.Grow(limits.AtShard(native.SizeVT(), fieldsOf(native))) {
 		err = limits.NoMemory()
 	}
 	if err != nil {
@@ -76,10 +77,16 @@ func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond 
 	})
 }
 
+// fieldsOf counts what can be many in a request.
+func fieldsOf(native *api.NativeRequest) int {
+	return len(native.Query.GetTokens()) + len(native.Query.GetProject()) + len(native.Scan.GetProject()) +
+		expr.Nodes(native.Query.GetFilter(), nil) + expr.Nodes(native.Scan.GetFilter(), nil) + expr.Nodes(native.Write.GetCondition(), native.Write.GetActions())
+}
+
 // readCatalog asks the catalog's leader, since the node's own copy may be behind.
 func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.View, error) {
 	deadline, _ := ctx.Deadline()
-	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: have.Version, Fresh: true}}}
+	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: have.Version, Timeline: have.History().Timeline(), Fresh: true}}}
 	replies := make(chan *wire.Reply, 1)
 	l.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: read}}, time.Until(deadline)*9/10, func(r *wire.Reply) { replies <- r })
 	select {
@@ -88,10 +95,18 @@ func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.
 			return nil, reply.Error
 		}
 		if delta := reply.GetCatalog().GetDelta(); delta != nil {
-			return have.Apply(delta), nil
+			return have.Reset(delta), nil
 		}
 		return have, nil
 	case <-ctx.Done():
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the catalog did not answer in time")
 	}
+}
+
+// noteProgress waits for no answer: the next note makes up for one that is lost.
+func (l local) noteProgress(ctx context.Context, progress *api.Progress) error {
+	deadline, _ := ctx.Deadline()
+	note := &wire.CatalogRequest{Op: &wire.CatalogRequest_Progress{Progress: progress}}
+	l.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: note}}, time.Until(deadline), func(*wire.Reply) {})
+	return nil
 }

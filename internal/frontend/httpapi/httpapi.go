@@ -20,8 +20,11 @@ import (
 type Backend interface {
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
+	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+	Changes(context.Context, *api.ChangesRequest) (*api.ChangesReply, error)
 	// Catalog returns the catalog as it is now, or else an error and the last copy.
 	Catalog(context.Context) (*api.Delta, error)
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
@@ -42,7 +45,14 @@ func New(backend Backend) http.Handler {
 		table + "/delete": {"POST": endpoint(dataTimeout, s.delete)},
 		table + "/get":    {"POST": endpoint(dataTimeout, s.get)},
 		table + "/scan":   {"POST": endpoint(dataTimeout, s.scan)},
+		table + "/query":  {"POST": endpoint(dataTimeout, s.query)},
+		index + "/scan":   {"POST": endpoint(dataTimeout, s.scan)},
 		index + "/query":  {"POST": endpoint(dataTimeout, s.query)},
+
+		table + "/batch_get":   {"POST": endpoint(dataTimeout, s.batchGet)},
+		table + "/batch_write": {"POST": endpoint(dataTimeout, s.batchWrite)},
+
+		"/v1/tokens/obsolete": {"POST": endpoint(dataTimeout, s.obsoleteTokens)},
 
 		"/v1/status": {"GET": endpoint(dataTimeout, s.status)},
 		"/v1/tables": {"GET": endpoint(dataTimeout, s.listTables)},
@@ -51,15 +61,24 @@ func New(backend Backend) http.Handler {
 			"PUT":    endpoint(alterTimeout, s.createTable),
 			"DELETE": endpoint(alterTimeout, s.dropTable),
 		},
+		table + "/expiry": {"POST": endpoint(alterTimeout, s.setExpiry)},
+		table + "/labels": {"POST": endpoint(alterTimeout, s.setLabels)},
+		table + "/changes": {
+			"POST":   endpoint(dataTimeout, s.changes),
+			"PUT":    endpoint(alterTimeout, s.keepChanges),
+			"DELETE": endpoint(alterTimeout, s.dropChanges),
+		},
 		table + "/indexes": {"GET": endpoint(dataTimeout, s.listIndexes)},
 		index: {
 			"GET":    endpoint(dataTimeout, s.getIndex),
 			"PUT":    endpoint(alterTimeout, s.createIndex),
 			"DELETE": endpoint(alterTimeout, s.dropIndex),
 		},
-		index + "/pause":  {"POST": endpoint(alterTimeout, s.pauseBuild)},
-		index + "/resume": {"POST": endpoint(alterTimeout, s.resumeBuild)},
-		index + "/spread": {"POST": endpoint(alterTimeout, s.spread)},
+		table + "/reshard": {"POST": endpoint(alterTimeout, s.reshard)},
+		index + "/reshard": {"POST": endpoint(alterTimeout, s.reshard)},
+		index + "/pause":   {"POST": endpoint(alterTimeout, s.pauseBuild)},
+		index + "/resume":  {"POST": endpoint(alterTimeout, s.resumeBuild)},
+		index + "/spread":  {"POST": endpoint(alterTimeout, s.spread)},
 	} {
 		mux.Handle(path, handler)
 	}

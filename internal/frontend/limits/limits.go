@@ -16,6 +16,8 @@ import (
 const (
 	// CallBytes is what an HTTP or gRPC call takes besides its messages: a goroutine, headers and buffers.
 	CallBytes = 32 << 10
+	// BatchedCallBytes is what each get or write of a batch takes besides its messages: a goroutine.
+	BatchedCallBytes = 8 << 10
 	// Copies is how many times over such a call holds its messages: as they came, as they are passed on, and as they go.
 	Copies = 3
 	// RequestBytes is what a request at a shard takes besides its message.

@@ -39,8 +39,9 @@ type ClusterOptions struct {
 	Layout    quillmart.Layout `json:"layout"`
 	TLS       bool             `json:"tls,omitempty"`
 	HTTP      bool             `json:"http,omitempty"`
+	DynamoDB  bool             `json:"dynamodb,omitempty"`
 	ShareCPUs bool             `json:"share_cpus,omitempty"`
-	// MemoryCap, unless 0, is a node's memory with its page cache. Only a Cgroup holds the latter to it.
+	// MemoryCap, unless 0, is a node's memory with its page cache.
 	MemoryCap int64  `json:"memory_cap,omitempty"`
 	Cgroup    string `json:"cgroup,omitempty"`
 	// Credentials, unless nil, adds to a client's config what a running cluster asks for.
@@ -61,6 +62,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this directory (default: a temporary one)")
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
 	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
+	f.BoolVar(&o.DynamoDB, "dynamodb", o.DynamoDB, "as --http, in DynamoDB's protocol")
 	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them share their CPUs (default: each has its own, if that makes two or more)")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
@@ -245,8 +247,10 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	transport.MaxIdleConnsPerHost = c.MaxInFlight
 	for _, other := range c.others {
 		shop := quillmart.Shop{Cluster: other}
-		if c.HTTP {
-			shop.Cluster = httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}
+		if web := (httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}); c.DynamoDB {
+			shop.Cluster = dynamoCluster{web}
+		} else if c.HTTP {
+			shop.Cluster = web
 		}
 		shops = append(shops, shop)
 	}

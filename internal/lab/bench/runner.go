@@ -71,7 +71,7 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 var tuneRuntime = sync.OnceFunc(func() {
 	bytes := min(memory.DefaultMemory(), maxMemory)
 	touchPages := memory.UseHugePages(bytes)
-	memory.PaceCollector(bytes)
+	memory.PaceCollector(bytes, 0)
 	go touchPages(context.Background()) // It ends with the process.
 })
 

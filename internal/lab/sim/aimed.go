@@ -6,18 +6,19 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 )
 
 // Some rules matter only in a coincidence that faults at random bring about once in thousands of schedules.
-// So two seeds in 25 have their losses chosen for them. All their other faults are drawn as usual.
+// So some seeds in 25 have their losses chosen for them. All their other faults are drawn as usual.
 
 // An aim is the size of a cluster, and what befalls its suspect in each act.
 type aim struct {
 	machines int
 	losses   []func(*workload)
-	// absentAfter, unless 0, takes the place of the one that was drawn.
-	absentAfter time.Duration
-	load        *workload // once the acts have begun
+	// These, unless 0, take the place of the ones that were drawn.
+	absentAfter, retention time.Duration
+	load                   *workload // once the acts have begun
 }
 
 func aimAt(machines int, losses ...func(*workload)) *aim {
@@ -41,6 +42,13 @@ func aimOf(seed uint64) *aim {
 			aimAt(3, (*workload).cloneNewcomer, (*workload).cloneNewcomer),
 			aimAt(3, (*workload).loseLongestLog, (*workload).loseLongestLog),
 			aimAt(5, (*workload).deposeBaseLeaders),
+		}
+		return rare[seed/25%uint64(len(rare))]
+	case 23:
+		rare := []*aim{
+			{machines: 3, losses: []func(*workload){(*workload).stallBaseLog, (*workload).stallBaseLog, (*workload).alterState, (*workload).alterState}, retention: time.Second},
+			{machines: 3, losses: []func(*workload){(*workload).damageBesideTarget, (*workload).damageBesideTarget}, absentAfter: replica.DefaultAbsentAfter},
+			{machines: 3, losses: []func(*workload){(*workload).outliveTarget, (*workload).outliveTarget}, absentAfter: replica.DefaultAbsentAfter},
 		}
 		return rare[seed/25%uint64(len(rare))]
 	}

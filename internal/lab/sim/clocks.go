@@ -67,7 +67,25 @@ func (m *machine) suspend(d time.Duration) {
 }
 
 func (m *machine) jumpClock() {
-	by := oneOf[time.Duration](m.schedule, -1, 1) * m.upTo(oneOf(m.schedule, 10*time.Second, 24*time.Hour))
+	m.jumpClockBy(oneOf[time.Duration](m.schedule, -1, 1) * m.upTo(oneOf(m.schedule, 10*time.Second, 24*time.Hour)))
+}
+
+func (m *machine) jumpClockBy(by time.Duration) {
 	m.note("the wall clock of %s jumps by %v", m, by)
 	m.wallError += by
+	if !slices.Contains(m.jumped, m) {
+		m.jumped = append(m.jumped, m)
+	}
+	if m.expiry == nil {
+		return
+	}
+	// One clock that is behind may hold expiry up, while another machine is lost. It takes two to bring it forward.
+	if by < 0 {
+		m.expiry.Late = 0
+	}
+	if len(m.jumped) > 1 {
+		for _, other := range m.jumped {
+			m.expiry.Early = max(m.expiry.Early, other.wallError)
+		}
+	}
 }

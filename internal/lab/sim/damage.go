@@ -124,8 +124,9 @@ func (w *world) damageTwoLogs() {
 
 // cutTwoLogs takes the ends of two logs that the third replicas have not got, in a loss of power. One may be an old copy instead.
 // Nothing may be served then, and no operator can help without losing writes. So the fault ends with the true disks back in place.
-func (w *world) cutTwoLogs() {
-	old := oneOf(w.schedule, nil, w.suspect.image())
+func (w *world) cutTwoLogs() { w.cutTwoLogsOr(oneOf(w.schedule, nil, w.suspect.image())) }
+
+func (w *world) cutTwoLogsOr(old *disk) {
 	others := w.othersThan(w.suspect)
 	pair, age := []*machine{w.suspect, others[0]}, time.Second+w.upTo(3*time.Second)
 	others[len(others)-1].takeAway(age)
@@ -135,15 +136,12 @@ func (w *world) cutTwoLogs() {
 		}
 		for _, m := range pair {
 			m.keepDown(w.upTo(time.Second), true)
-			whole, names := m.image(), logNames(m.disk)
-			if last := names[len(names)-1]; m == w.suspect && old != nil && old.node == m.disk.node {
+			whole := m.image()
+			if m == w.suspect && old != nil && old.node == m.disk.node {
 				w.note("the disk of %s is replaced by its copy", m)
 				m.disk = old
 			} else {
-				content := readFile(m.disk.files, last)
-				w.note("%s of %s is cut short", last, m)
-				writeFile(m.disk.files, last, content[:w.usedOffset(content)/2])
-				syncDir(m.disk.files, "log")
+				m.cutLog()
 			}
 			w.during(3*time.Second, func() {
 				m.crash(true)
@@ -155,6 +153,16 @@ func (w *world) cutTwoLogs() {
 		w.faultsUntil = max(w.faultsUntil, w.now+3*time.Second)
 	})
 	w.faultsUntil = max(w.faultsUntil, w.now+age+3*time.Second)
+}
+
+// cutLog takes the end off the log of a machine that is down.
+func (m *machine) cutLog() {
+	names := logNames(m.disk)
+	last := names[len(names)-1]
+	content := readFile(m.disk.files, last)
+	m.note("%s of %s is cut short", last, m)
+	writeFile(m.disk.files, last, content[:m.usedOffset(content)/2])
+	syncDir(m.disk.files, "log")
 }
 
 // allHoldAll reports whether every machine has a settled replica of every shard.

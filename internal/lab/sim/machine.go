@@ -51,10 +51,14 @@ type machine struct {
 	// shortOfSpace counts the faults that fill its disk. Two exhaust it.
 	shortOfSpace int
 	wallError    time.Duration
-	// stranded, unless 0, is a shard of whose log the machine hears nothing.
+	// stranded, unless 0, is a shard of whose log the machine hears nothing, or everyShard.
 	stranded api.ShardID
 	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
 	parted api.ShardID
+	// fromLostBranch says that its disk has a history which all the others have forgotten.
+	fromLostBranch bool
+	// applied counts the commands that its replica of each shard has last applied.
+	applied map[api.ShardID]uint64
 }
 
 // disk is all that a node keeps in its directory.
@@ -76,8 +80,10 @@ type process struct {
 	node    api.NodeID
 	run     uint64
 	format  uint32 // the newest that it knows
-	host    *host.Host
-	logs    *raftlog.Store
+	// firstTimeline is that of the view that it started with, and newestReplica the latest version that had made it a replica.
+	firstTimeline, newestReplica uint64
+	host                         *host.Host
+	logs                         *raftlog.Store
 	// replicas holds the machine that was last opened for each shard.
 	replicas map[api.ShardID]*watched
 	outboxes map[api.NodeID]*outbox
@@ -185,12 +191,17 @@ func (m *machine) start(run uint64) {
 	p.checkDeleted(d)
 	states := appliedBySpace(d)
 	defer p.upgradeIfStopped()
+	view := (&topology.View{}).Apply(d.view)
+	p.noteOrigin(view)
 	p.host = host.New(host.Config{
-		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
+		Node: d.node, Run: run, View: view, Lanes: between(m.schedule, 1, 2),
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
-			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Disk: m.space, Save: func(view *api.Delta) { d.view = view }})
+			return agent.New(env, agent.Config{
+				Node: m.identity(), Run: run, TooOld: p.stop, Disk: m.space, Save: func(view *api.Delta) { d.view = view },
+				Expelled: func() { p.later(0, m.setAside) },
+			})
 		},
 		Disk:               m.space,
 		Cold:               func() bool { return run%4 == 0 },
@@ -322,7 +333,9 @@ func (p *process) turn() {
 	}
 	if view := p.host.View(); view.Version > p.view.Version {
 		p.watchFormat(view)
+		before := p.view
 		p.view = view
+		p.watchSteps(before)
 	}
 	if !p.syncDue {
 		p.syncDue = true

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,5 +76,50 @@ func TestAHandOverRightAfterAChangeOfTheGroupSucceeds(t *testing.T) {
 		if n := strings.Count(log.String(), "pending configuration changes"); n > 0 {
 			w.fail("%d hand-overs were ignored", n)
 		}
+	}
+}
+
+// One of three machines is down for so long that a newcomer is filled in its place. The other two are lost while that is
+// still a learner, and the first returns. Its old log is the last voter's, and the learner has all the later writes.
+func TestTheLastVoterTakesWhatOnlyALearnerHas(t *testing.T) {
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed, func(s *settings) { s.awayAfter = 2 * time.Second })
+		load := newWorkload(w)
+		load.createTables()
+		w.rest()
+		id := w.view.TableNamed(orders).Ranges[0].Shard
+		if len(w.machines) == api.DefaultReplicas {
+			w.newMachine().boot()
+			w.rest()
+		}
+		holders := w.holders(id)
+		load.start(time.Second)
+		holders[0].crash(false)
+		filled := func(m *machine) bool { return !slices.Contains(holders, m) && m.applied[id] > holders[0].applied[id] }
+		w.await("a learner to be filled", func() bool { return slices.ContainsFunc(w.machines, filled) })
+		load.stopped = true
+		w.loseAndGiveUp(holders[1:], holders[0])
+		w.rest()
+	}
+}
+
+// The replicas that the catalog has dropped are a shard's last copies.
+func TestAShardThatHadMovedWhollyComesBackFromItsRestoredReplicas(t *testing.T) {
+	for seed := range uint64(12) {
+		w := plainWorld(t, seed)
+		load := newWorkload(w)
+		load.createTables()
+		write := func() {
+			w.rest()
+			load.startClients()
+			w.sleep(time.Second / 2)
+			load.stopped = true
+			w.await("the clients to finish", func() bool { return load.running == 0 })
+			w.rest()
+		}
+		write()
+		w.forgetWholeMove(write)
+		write()
+		w.verifyIndexes()
 	}
 }

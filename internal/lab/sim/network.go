@@ -172,7 +172,7 @@ func (p *process) echo(to *machine, data []byte) []byte {
 		} else if e.GetRejoinQuery() == nil && e.GetRejoinAnswer() == nil && e.GetCrashVector() == nil || p.chance(50) {
 			return false
 		}
-		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}})
+		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}, Timeline: frame.Timeline})
 		p.after(between(p.schedule, 0, within), func() {
 			if q := p.processOf(node); q != nil && !p.healed {
 				q.do(func() { q.receive(p.node, late) })
@@ -185,6 +185,9 @@ func (p *process) echo(to *machine, data []byte) []byte {
 
 func (p *process) receive(from api.NodeID, frame []byte) {
 	p.tellFrame(from, frame)
+	if p.host.View().Node(from) == nil {
+		p.host.Met(from) // The real transport does that once for each connection.
+	}
 	if err := p.host.Receive(from, frame); err != nil {
 		panic(err)
 	}

@@ -14,19 +14,20 @@ import (
 
 var planted = flag.Bool("planted", false, "build each planted bug, and see that the simulation catches it")
 
-// huntSchedules is how many seeds a planted bug may hide for.
-const huntSchedules = 20_000
+// A planted bug may hide for so many seeds, and so long. The time also ends a schedule that the bug has sent into a loop.
+const huntSchedules, huntTime = 20_000, "20m"
 
 // A bug is a file in testdata/planted. Its lines are
 //
 //	text              what the bug is
-//	caught: REGEXP    what the simulation must say, so that a mere slip in the patch does not count
+//	caught: REGEXP    what the simulation must say, so that a mere slip in the patch does not count; "by chaos" if only that can see it
+//	kind: KINDS       if given, the hunt plays only such seeds (see -kind), which saves time and changes no schedule
 //	in: PATH          starts an edit to that file
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
 type bug struct {
-	caught string
-	edits  []*edit
+	caught, kind string
+	edits        []*edit
 }
 
 type edit struct {
@@ -42,7 +43,10 @@ func TestPlantedBugs(t *testing.T) {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
 			b := parseBug(string(must(os.ReadFile(file))))
 			overlay := b.plant(t)
-			if *planted {
+			if b.caught == "" {
+				t.Fatal("it does not say how it is caught")
+			}
+			if *planted && b.caught != "by chaos" {
 				b.hunt(t, overlay)
 			}
 			if *plantedChaos > 0 {
@@ -59,6 +63,8 @@ func parseBug(text string) (b bug) {
 		switch word {
 		case "caught:":
 			b.caught = rest
+		case "kind:":
+			b.kind = rest
 		case "in:":
 			e = &edit{path: rest}
 			b.edits = append(b.edits, e)
@@ -97,8 +103,11 @@ func (b bug) plant(t *testing.T) string {
 }
 
 func (b bug) hunt(t *testing.T, overlay string) {
-	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "Schedules", ".",
-		"-schedules", fmt.Sprint(huntSchedules), "-failures", "1", "-only", b.caught).CombinedOutput()
+	t.Parallel() // Most bugs show at once, and then building takes most of the time.
+	hunter := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", huntTime, "-v", "-run", "TestSchedules", ".",
+		"-schedules", fmt.Sprint(huntSchedules), "-kind", b.kind, "-failures", "1", "-only", b.caught)
+	hunter.Env = append(os.Environ(), "GOMAXPROCS=4", "GOGC=400")
+	output, _ := hunter.CombinedOutput()
 	seed := regexp.MustCompile(`(seed \d+) \(replay`).FindSubmatchIndex(output)
 	if seed == nil {
 		t.Fatalf("not caught:\n%s", output)

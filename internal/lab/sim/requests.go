@@ -23,6 +23,25 @@ func (l *workload) requestID() []byte {
 	return id.Bytes()
 }
 
+// maybeStamp has every other write of some schedules come as from DynamoDB's protocol, where each try has a time of its own.
+func (l *workload) maybeStamp(req *api.WriteRequest) {
+	if req.Stamped = l.stamping && !l.healed && l.stamps%2 == 0; req.Stamped {
+		req.RequestId = must(schema.ParseRequestID(req.RequestId)).Bytes()
+	}
+}
+
+// restamp returns a write as it is sent now. Its stamps keep within the spread for which one effect is promised.
+func (w *world) restamp(req *api.WriteRequest) *api.WriteRequest {
+	if !req.Stamped {
+		return req
+	}
+	spread := schema.StampSpread(w.retention).Milliseconds()
+	first, try := must(schema.ParseRequestID(req.RequestId)).Millis(), req.CloneVT()
+	stamp := schema.NewRequestID(time.UnixMilli(min(max(w.callersTime().UnixMilli(), first), first+spread)), 0)
+	copy(try.RequestId, stamp[:6])
+	return try
+}
+
 // writeID is the same for the tries of one write.
 type writeID struct {
 	request     string
@@ -30,7 +49,7 @@ type writeID struct {
 }
 
 func idOf(req *api.WriteRequest) writeID {
-	return writeID{string(req.RequestId), schema.Fingerprint(req)}
+	return writeID{history.RequestID(req), schema.Fingerprint(req)}
 }
 
 func (c *client) noteSent(try *api.WriteRequest) {
@@ -72,8 +91,12 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 	case strings.Contains(reason, "created again"):
 		return req.Table == trials && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
-	// Where results are kept for seconds, they still outlast the ids that callers have just drawn.
-	fresh := c.trueTime().Sub(drawn) < min(c.retention/2, schema.MaxClockLead) && !c.wrongClocks()
+	// Where results are kept for seconds, they still outlast the ids that callers have just drawn. A stamp's spread takes most of that margin up.
+	margin := c.retention / 2
+	if req.Stamped {
+		margin = c.retention / 10
+	}
+	fresh := c.trueTime().Sub(drawn) < min(margin, schema.MaxClockLead) && !c.wrongClocks()
 	return c.retention > 0 && !fresh || c.now > 10*time.Minute
 }
 
@@ -102,7 +125,7 @@ func (l *workload) misbehave(c *client, done func()) {
 	default: // Another write has the same id, and may come while the first is in flight.
 		other := l.newWrite(oneOf(l.schedule, api.WriteRequest_PUT, api.WriteRequest_UPDATE, api.WriteRequest_DELETE),
 			orders, history.Decode(req.Fields).Pick("id"), l.anyOrder())
-		other.RequestId = req.RequestId
+		other.RequestId, other.Stamped = req.RequestId, req.Stamped
 		l.running++
 		l.after(l.upTo(time.Second), func() { c.write(other, func(*api.WriteReply) { l.running-- }) })
 	}
@@ -113,10 +136,70 @@ func (l *workload) misbehave(c *client, done func()) {
 func (l *workload) holdUp(c *client, req *api.WriteRequest) {
 	l.running++
 	sent := history.Call{Client: c.name, Sent: l.now, Done: l.now}
+	req = l.restamp(req)
 	c.recordTry(sent, req, nil, errNoReply)
 	l.after(between(l.schedule, 0, longest), func() {
 		table := l.view.TableNamed(req.Table)
 		shard := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.call(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, func(history.Call, *wire.Reply, error) { l.running-- })
 	})
+}
+
+// stallBaseLog has a shard keep the result of an id from a fast clock, and then commit nothing for longer than results are kept.
+// Another id of the same time is still to be taken afterwards.
+func (l *workload) stallBaseLog() {
+	const stall = 3 * time.Second
+	key, ahead := l.key(orders), l.callersTime().Add(7*time.Second)
+	table, c := l.view.TableNamed(orders), l.newClient("early")
+	write := func() api.ShardID {
+		req := l.newWrite(api.WriteRequest_PUT, orders, key, l.anyOrder())
+		req.RequestId = schema.NewRequestID(ahead, uint64(l.stamps)).Bytes()
+		l.running++
+		c.write(req, func(*api.WriteReply) { l.running-- })
+		return schema.RecordShard(table, must(schema.WriteKey(table, req)))
+	}
+	shard := write()
+	l.faultsUntil = max(l.faultsUntil, l.now+stall+3*time.Second)
+	l.inject(time.Second/2, func() {
+		if t := l.truths[shard]; t != nil && t.leader() != nil {
+			for _, m := range l.othersThan(t.leader().machine) {
+				m.stranded = shard
+				l.during(stall, func() { m.stranded = 0 })
+			}
+			l.inject(stall+2*time.Second, func() { write() })
+		}
+	})
+}
+
+// repeatOldDrop sends a drop again after its table has been created anew, and after more changes than the catalog remembers.
+func (w *world) repeatOldDrop() {
+	const name, changes, atOnce = "again", 4200, 200
+	open := 0
+	send := func(req *api.AlterRequest) {
+		if req.RequestId == 0 {
+			req.RequestId, req.RequestMs = w.rand.Uint64()|1, w.trueTime().UnixMilli()
+		}
+		open++
+		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}}, func(*wire.CatalogReply, *api.Error) { open-- })
+	}
+	finish := func() { w.await("changes to the catalog", func() bool { return open == 0 }) }
+	create := func() *api.AlterRequest {
+		return &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: name, Key: []string{"id"}, Shards: 1}}}
+	}
+	drop := &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: name}}
+	for _, req := range []*api.AlterRequest{create(), drop, create()} {
+		send(req)
+		finish()
+	}
+	for range changes / atOnce {
+		for range atOnce {
+			send(&api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: "none"}})
+		}
+		finish()
+	}
+	send(drop)
+	finish()
+	if w.rest(); w.view.TableNamed(name) == nil {
+		w.fail("a drop was made twice, and took a later table of its name")
+	}
 }

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Raft's library elects a candidate by the others' votes alone, while its own term is still on its way to disk. If it then
@@ -85,5 +88,91 @@ func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
 		if m.process == copied && m.twin.process == original {
 			w.fail("neither twin of %s has been superseded", m)
 		}
+	}
+}
+
+// A node that has just started has yet to find any peer down. If it promoted the absent voter, the next reboot would wait for that.
+func TestALeaderThatHasJustStartedPromotesNoAbsentVoter(t *testing.T) {
+	for seed := range uint64(12) {
+		w := plainWorld(t, seed)
+		newWorkload(w).createTables()
+		w.rest()
+		first := w.truths[api.CatalogShard].leader().machine
+		others := w.othersThan(first)
+		others[0].crash(true)
+		w.sleep(replica.DefaultAbsentAfter + 2*time.Second)
+		w.onPromotion = func(shard api.ShardID, leader *machine) {
+			w.fail("%s promotes a voter of shard %d that is down", leader, shard)
+		}
+		for _, m := range []*machine{first, others[1], first} {
+			m.crash(true)
+			m.boot()
+			w.sleep(3 * time.Second)
+		}
+	}
+}
+
+// The leader dies as soon as its next run would have no guard. That run then hears only the node from the lost branch.
+func TestACatalogThatRestartsAsItsTimelineBeginsTakesNoCopyFromTheLostBranch(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.rest()
+		later := w.machines[2]
+		w.giveUpWhole(later)
+		backups := w.copyDisks(w.othersThan(later))
+		later.held--
+		later.boot()
+		w.rest()
+		later.crash(false)
+		later.fromLostBranch = true
+		w.restoreAcross(backups)
+		w.await("a leader", func() bool { return w.truths[api.CatalogShard].term != 0 })
+		m := w.truths[api.CatalogShard].leader().machine
+		guarded := func() bool {
+			meta, _, _ := m.process.stored(api.CatalogShard)
+			return meta.Guarded
+		}
+		w.await("the guard to end", func() bool { return !guarded() })
+		if saved := new(topology.View).Apply(m.disk.view); saved.History().Timeline() == m.process.firstTimeline {
+			w.fail("%s would start without a guard, and with the view from before its timeline", m)
+		}
+		m.crash(false)
+		w.cut("the restored machines are apart", 2*time.Second, func(from, to *machine) bool { return from != later && to != later })
+		later.boot()
+		m.boot()
+		w.sleep(5 * time.Second)
+		w.settle("after the restart")
+	}
+}
+
+// Two voters are given up in the middle of a move, and the third is behind the learner.
+func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(api.DefaultReplicas) })
+		newWorkload(w).createTables()
+		w.await("the tables", func() bool { return w.altering == 0 })
+		w.rest()
+		id := w.view.TableNamed(orders).Ranges[0].Shard
+		leader := w.truths[id].leader().machine
+		others := slices.DeleteFunc(w.holders(id), func(m *machine) bool { return m == leader })
+		drained, behind, learner := others[0], others[1], w.newMachine()
+		behind.stranded = id
+		learner.boot()
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: drained.String()}}, nil)
+		w.await("the learner's copy", func() bool { return learner.applied[id] > 0 })
+		leader.parted, drained.parted = id, id
+
+		lost := &wire.Lost{}
+		for _, m := range w.view.Shard(id).Members {
+			if home := w.homes[m.Node]; home == leader || home == drained {
+				lost.Replicas = append(lost.Replicas, m.Replica)
+			}
+		}
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		w.truths[id].witnessed, w.truths[id].forked = learner.applied[id], true
+		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) {})
+		w.sleep(time.Second)
+		behind.stranded, leader.parted, drained.parted = 0, 0, 0
+		w.settle("after the give-up")
 	}
 }

@@ -18,9 +18,11 @@ const grantDelay = 2500 * time.Millisecond
 
 // maybeDisaster ends some schedules with one.
 func (w *world) maybeDisaster(load *workload) {
-	var strike func(*contest)
+	strike := load.drawReshardDisaster()
 	switch n := w.rand.IntN(100); {
-	case len(w.processes()) < len(w.machines):
+	case strike != nil, len(w.processes()) < len(w.machines):
+	case w.forgetting != nil:
+		strike = func(*contest) { w.forgetting(w) }
 	case n < 15 && len(w.machines) > 3: // With three machines, the latest backup has every shard.
 		strike = func(*contest) { w.restore(w.othersThan(nil)) }
 	case n >= 15 && n < 25 && len(w.machines) > 4:
@@ -36,17 +38,22 @@ func (w *world) maybeDisaster(load *workload) {
 	case n >= 45 && len(w.machines) > 4:
 		strike = oneOf(w.schedule, w.forgetMarks, w.forgetChanges)
 	}
+	if strike == nil && w.forgettingMoves && len(w.processes()) == len(w.machines) {
+		strike = func(*contest) { w.forgetWholeMove(func() {}) }
+	}
 	if strike == nil {
 		return
 	}
 	load.random = nil // Their clients change the catalog, and could not be told that it has forgotten.
 	load.startClients()
+	w.resumeFeeds()
 	strike(load.startContest())
 	load.stopped = true
 	if w.await("the clients to finish", func() bool { return load.running == 0 }) {
 		w.sleep(healthyLag)
 		w.rest()
 		w.verifyIndexes()
+		w.checkFeedsAfterDisaster()
 	}
 }
 
@@ -65,6 +72,9 @@ func (w *world) restore(machines []*machine) {
 	w.setAllBack(backups, version, w.upTo(8*time.Second))
 }
 
+// anyVersion is for backups that leave the catalog its majority.
+const anyVersion = 0
+
 // setAllBack restores some backups together, unless the catalog has gone beyond their version.
 // Fetches are then held for a while, and some other machines may be down meanwhile.
 func (w *world) setAllBack(backups map[*machine]*disk, version uint64, fetchesHeld time.Duration, absent ...*machine) {
@@ -74,7 +84,7 @@ func (w *world) setAllBack(backups map[*machine]*disk, version uint64, fetchesHe
 		w.sleep(between(w.schedule, time.Second/4, time.Second/2))
 		w.holdingGrants = false
 	}
-	if w.view.Version != version || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil }) {
+	if version != anyVersion && w.view.Version != version || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil }) {
 		return
 	}
 	w.note("%v are restored from their backups", machines)
@@ -207,11 +217,17 @@ func (w *world) giveUpIndexShard(c *contest) {
 	if w.view.Version != version {
 		return
 	}
-	w.note("shard %d is given up, but for its replica on %s", s.Id, behind)
+	w.giveUpAllBut(s, last)
+	behind.stranded = 0
+	w.sleep(3 * time.Second)
+}
+
+func (w *world) giveUpAllBut(s *api.Shard, last *api.Member) {
+	w.note("shard %d is given up, but for its replica on %v", s.Id, w.homes[last.GetNode()])
 	w.stats.LastCopies++
 	lost := &wire.Lost{}
 	for _, m := range s.Members {
-		if m != last {
+		if m.Replica != last.GetReplica() {
 			lost.Replicas = append(lost.Replicas, m.Replica)
 		}
 	}
@@ -222,8 +238,6 @@ func (w *world) giveUpIndexShard(c *contest) {
 	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
 	w.await("the catalog to give replicas up", func() bool { return !w.givingUp })
 	w.sleep(time.Second / 2) // Those that were given up hear of it first, or they would bring the last one up to date.
-	behind.stranded = 0
-	w.sleep(3 * time.Second)
 }
 
 // restoreTwoOfFive has three of a shard's five replicas go on alone. Two of those are then set back while the third is down.

@@ -21,6 +21,7 @@ func (w *world) settle(when string) bool {
 			return true
 		}
 		if w.now > deadline-settleTimeout+patience {
+			w.giveUpOrphans(reports)
 			problem = cmp.Or(w.playOperator(reports), problem)
 		}
 		if w.now > deadline {
@@ -28,6 +29,19 @@ func (w *world) settle(when string) bool {
 		}
 	}
 	return false
+}
+
+// settleAmidWrites demands that all else comes right while the clients go on. Each of their writes places intents, and
+// an instant without any may never come. So they then pause, and no intent may be left.
+func (l *workload) settleAmidWrites(when string) bool {
+	l.amidWrites = true
+	l.settle(when)
+	l.amidWrites, l.stopped = false, true
+	if !l.await("the clients to pause", func() bool { return l.running == 0 }) || !l.settle(when) {
+		return false
+	}
+	l.startClients()
+	return true
 }
 
 // rest waits until the catalog has not changed for as long as a healthy index may lag.
@@ -86,13 +100,22 @@ func (w *world) problem(reports []*wire.Report) string {
 			return fmt.Sprintf("shard %d %s (%v)", s.Id, problem, s)
 		}
 	}
+	if orphans := w.orphans(reports); len(orphans) > 0 {
+		return fmt.Sprintf("shards %v wait for parents that are gone", orphans)
+	}
 	for _, t := range w.view.Tables() {
 		if t.Dropping {
 			return fmt.Sprintf("table %s is being dropped", t.Name)
 		}
+		if problem := w.reshardProblem(t); problem != "" {
+			return problem
+		}
 		for _, x := range t.Indexes {
 			if x.State != api.Index_READY && x.State != api.Index_FAILED {
 				return fmt.Sprintf("index %s is %v", x.Name, x.State)
+			}
+			if x.Replaces != 0 || x.State == api.Index_READY && x.WantedShards != 0 {
+				return fmt.Sprintf("index %s is being resharded", x.Name)
 			}
 		}
 	}
@@ -125,7 +148,7 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 		return "does not call off its move"
 	case w.truths[s.Id].leaders[leader.Term].node != s.PreferredLeader && w.processOf(s.PreferredLeader) != nil:
 		return "does not hand over to its preferred leader"
-	case leader.Index.GetIntents() > 0:
+	case leader.Index.GetIntents() > 0 && !w.amidWrites:
 		return fmt.Sprint("keeps ", leader.Index.Intents, " intents")
 	}
 	return ""
@@ -150,7 +173,18 @@ func (w *world) sumUp() {
 			}
 		}
 	}
+	for _, t := range w.view.Tables() {
+		for _, x := range t.Indexes {
+			if x.Definition.Shards != x.CreatedShards {
+				w.stats.Shadows++
+			}
+		}
+	}
 	for _, op := range w.history.Ops {
+		if op.Table == richName {
+			w.stats.Rich.count(op)
+			continue
+		}
 		if op.Table == randomName {
 			w.stats.Random.count(op)
 			continue

@@ -16,7 +16,7 @@
 //   - replicas' checksums differ though no fault altered one, or agree though one did (consistency.go);
 //   - the clients' history breaks a promise (package checker); or
 //   - after the faults end, the cluster does not settle: every shard led and
-//     replicated, every build ended, no intent left, each index equal to its table.
+//     replicated, every build and reshard ended, no intent left, each index equal to its table.
 package sim
 
 import (
@@ -31,6 +31,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/checker"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/lab/randgen"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
@@ -65,9 +66,14 @@ type Stats struct {
 	Compared, Differences, Fives                    int
 	Drops, Upgrades, TooOld                         int
 	Leased, ReadsChecked, LastCopies                int
+	Forks, SetAside                                 int
 	Demotions, DemotedMajorities, RebootsBesideLost int
+	Shadows                                         int
 	GiveUps                                         GiveUps
 	Random                                          RandomStats
+	Rich                                            RichStats
+	Reshards                                        ReshardStats
+	Feeds                                           FeedStats
 }
 
 // Add sums up two runs.
@@ -80,8 +86,9 @@ func (s *Stats) Add(t Stats) {
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
-		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.GiveUps.plus(t.GiveUps),
-		s.Random.plus(t.Random),
+		s.Forks + t.Forks, s.SetAside + t.SetAside,
+		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.Shadows + t.Shadows, s.GiveUps.plus(t.GiveUps),
+		s.Random.plus(t.Random), s.Rich.plus(t.Rich), s.Reshards.plus(t.Reshards), s.Feeds.plus(t.Feeds),
 	}
 }
 
@@ -111,9 +118,14 @@ type world struct {
 	altering int
 	altered  uint64
 	history  history.History
+	// expiry is that of the history's rich table, or nil. jumped holds the machines whose wall clocks have jumped.
+	expiry *history.Expiry
+	jumped []*machine
 
 	undos  []func()
 	healed bool
+	// amidWrites lets a cluster settle with intents.
+	amidWrites bool
 	// Some faults end by starting others, which the healing does not cut short.
 	undoneAt time.Duration
 	// lostNode is the store that this act has lost for good, or 0.
@@ -146,6 +158,11 @@ type world struct {
 	losses int
 	// spared, unless 0, is a shard that must lose nothing in a disaster.
 	spared api.ShardID
+
+	resharding *resharding
+	// readers follow the change feeds. Once those are drained, the history is complete.
+	readers      []*feedReader
+	feedsDrained bool
 
 	stats Stats
 	err   error
@@ -184,13 +201,19 @@ type settings struct {
 	// A grown cluster had one founder.
 	grown       bool
 	spanSources int
-	markFirst   bool
+	// stubBytes is the size from which a unique index logs records as stubs, or 0 for the default.
+	stubBytes int
+	markFirst bool
 	// Where clocks are drifting, some run fast. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
 	deposing bool
 	// A dropping schedule does nothing but reuse names.
 	dropping bool
+	// A schedule that reshards often aims all its faults at that.
+	reshardsOften bool
+	// One that reshards into a loss goes straight to its disaster.
+	reshardsIntoLoss bool
 	// aim is nil unless the losses are chosen for a rare coincidence.
 	aim *aim
 	// An upgrading cluster gets the next release, node by node.
@@ -201,12 +224,28 @@ type settings struct {
 	retention time.Duration
 	// twinBuilds follows a build with another of the same table, which may join its scan.
 	twinBuilds bool
+	// rich adds a table with conditions, actions, local indexes and expiry. It goes by the seed, so that the other schedules draw nothing for it.
+	rich bool
+	// feeding gives the shop change feeds. It goes by the seed, so that the other schedules draw nothing for it.
+	feeding bool
+	// stamping has the tries of some writes differ in the times of their ids.
+	stamping bool
+	// shadowing has indexes resharded.
+	shadowing bool
+	// hiding also has a close stay hidden while a shadow gets ready.
+	hiding bool
+	// forgetting, unless nil, ends the schedule with a restore across changes of the catalog.
+	forgetting func(*world)
+	// forgettingMoves has a schedule that draws no other disaster end with forgetWholeMove.
+	forgettingMoves bool
+	// A repeating schedule ends with a drop that comes again when the catalog has forgotten it.
+	repeating bool
 }
 
-// Run plays the schedule of a seed.
-func Run(seed uint64, trace Trace) (result Result) {
+// newWorld draws the settings of a seed.
+func newWorld(seed uint64, trace Trace) *world {
 	s := newSchedule(seed, trace)
-	w := &world{schedule: s, homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
+	return &world{schedule: s, homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
 		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
@@ -222,6 +261,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		hotReads:           oneOf(s, 0, 50),
 		maxBucketRows:      oneOf(s, 0, 1, 2),
 		relayed:            oneOf(s, 0, 30, 90),
+		stubBytes:          []int{0, 1, 0, 70, 0}[seed/3%5],
 		spanSources:        oneOf(s, 0, 2, 3),
 		markFirst:          s.chance(30),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
@@ -232,12 +272,26 @@ func Run(seed uint64, trace Trace) (result Result) {
 		drifting:           s.chance(40),
 		deposing:           s.chance(5),
 		dropping:           seed%25 == 9,
+		reshardsOften:      seed%25 == 21,
 		twinBuilds:         seed%5 == 2,
+		rich:               seed%6 == 2,
+		feeding:            seed%7 == 5,
+		stamping:           seed%13 == 4,
+		shadowing:          seed%4 == 1,
+		hiding:             seed%100 == 45,
+		repeating:          seed%100 == 9,
+		forgetting:         forgettingOf(seed),
+		forgettingMoves:    seed%50 == 4,
 		aim:                aimOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
 		grown:              s.chance(15),
 	}}
+}
+
+// Run plays the schedule of a seed.
+func Run(seed uint64, trace Trace) (result Result) {
+	w := newWorld(seed, trace)
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail("panic: %v\n%s", cause, debug.Stack())
@@ -245,13 +299,16 @@ func Run(seed uint64, trace Trace) (result Result) {
 		w.stats.Time = w.now
 		result = Result{w.err, w.digest.Sum64(), w.stats}
 	}()
-	w.play(calmPlots[seed%100])
+	w.drawResharding(seed)
+	if w.play(calmPlots[seed%100]); w.err != nil {
+		w.tellState()
+	}
 	return result
 }
 
 func (w *world) play(calm func(*workload)) {
 	if w.aim != nil {
-		w.absentAfter = cmp.Or(w.aim.absentAfter, w.absentAfter)
+		w.absentAfter, w.retention = cmp.Or(w.aim.absentAfter, w.absentAfter), cmp.Or(w.aim.retention, w.retention)
 	}
 	if calm != nil {
 		w.absentAfter = 0
@@ -271,22 +328,32 @@ func (w *world) play(calm func(*workload)) {
 	}
 
 	w.calm = calm != nil
+	load.startFeeds()
 	switch {
 	case w.calm:
 		calm(load)
 		w.recovers(load)
 	case w.dropping:
 		load.dropOften()
+	case w.reshardsOften:
+		load.reshardOften()
+	case w.reshardsIntoLoss:
+		load.start(time.Second)
+		w.sleep(time.Second)
+		w.recovers(load)
 	case w.deposing:
 		load.deposeOften()
 	default:
 		w.playActs(load)
 	}
 	if w.err == nil {
-		w.awaitAway()
+		if w.awaitAway(); w.expiry != nil {
+			w.sleep(randgen.ExpiryTime - healthyLag)
+		}
 		w.rest()
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })
+		w.drainFeeds()
 		w.compareReplicas(func(*truth) bool { return true })
 		if w.chance(25) {
 			w.verifyIndexes()
@@ -294,13 +361,15 @@ func (w *world) play(calm func(*workload)) {
 	}
 	w.sumUp()
 	for _, id := range slices.Sorted(maps.Keys(w.truths)) {
-		w.err = errors.Join(w.truths[id].check(id), w.err)
+		w.err = errors.Join(w.truths[id].check(id, w.truths), w.err)
 	}
 	// A broken promise is the better explanation of a cluster that is stuck.
 	if err := checker.History(&w.history, checker.Options{Audited: w.err == nil}).Err(); err != nil {
 		w.err = errors.Join(err, w.err)
 	}
-	if w.err == nil && !w.calm {
+	if w.err == nil && w.repeating {
+		w.repeatOldDrop()
+	} else if w.err == nil && !w.calm {
 		w.maybeDisaster(load)
 	}
 }
@@ -331,7 +400,7 @@ func (w *world) found() {
 }
 
 func (w *world) newMachine() *machine {
-	m := &machine{world: w, number: len(w.machines), marker: &marker.Marker{}}
+	m := &machine{world: w, number: len(w.machines), marker: &marker.Marker{}, applied: map[api.ShardID]uint64{}}
 	m.replaceDisk()
 	w.machines = append(w.machines, m)
 	return m

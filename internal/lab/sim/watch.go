@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base"
@@ -34,11 +35,16 @@ type truth struct {
 	altered bool
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
+	// witnessed counts the commands that a replica which survived the last loss had applied.
+	witnessed uint64
 	// lastLoss is the number of the latest disaster in which the shard may have lost writes, or 0.
 	lastLoss int
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
 	forked bool
 	table  *api.Table // as a base shard last logged it
+	// finals are the definitions in the last answers that a child has had. Once it serves, it has ancestors.
+	finals    []*api.Table
+	ancestors []api.ShardID
 	leases
 }
 
@@ -76,19 +82,27 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 		w.commands, w.digest = binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])
 		state = append([]byte(nil), state[16:]...) // Nil if it is empty, as the host would pass it.
 	}
+	p.machine.applied[id] = w.commands
 	switch kind {
 	case api.Shard_CATALOG:
 		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter})
 	case api.Shard_BASE:
-		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes})
+		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
+		if r := p.resharding; r != nil {
+			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
+		}
+		w.Machine = base.Open(id, space, state, options)
 	case api.Shard_INDEX:
-		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, SpanSources: p.spanSources})
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, SpanSources: p.spanSources, StubBytes: p.stubBytes})
 	}
 	return w
 }
 
 func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
 	p.machine.disk.used[replica] = true
+	if p.onLostBranch() {
+		return
+	}
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
 	if first, ok := entries[e.GetIndex()]; ok && first != digest && !p.truths[id].forked {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
@@ -133,24 +147,34 @@ func (w *watched) Apply(command []byte) any {
 	plain := w.readable(command)
 	w.digest = w.digest*31 + xxhash.Sum64(command)
 	t := w.truth
+	before := w.commands
+	w.commands++
+	w.process.machine.applied[w.id] = w.commands
 	if t.partial {
 		return w.Machine.Apply(plain)
 	}
-	first := w.commands == uint64(len(t.digests))
+	first := before == uint64(len(t.digests))
 	if first {
 		t.digests = append(t.digests, w.digest)
-	} else if t.digests[w.commands] != w.digest {
-		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
+	} else if t.digests[before] != w.digest {
+		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, before, w.process.machine)
 	}
-	w.commands++
 	result := w.Machine.Apply(plain)
 	if first && result == nil && w.kind == api.Shard_BASE {
 		w.noteDefinition(plain)
+	} else if first && w.kind == api.Shard_INDEX && w.process.resharding != nil {
+		w.noteCutover(plain)
 	}
 	if commit, ok := result.(*wire.Commit); ok && first {
 		w.noteCommit(commit)
+		if commit.Op == wire.Commit_DELETE && len(commit.Request) == 0 {
+			w.process.stats.Rich.Expiries++
+		}
 		for _, m := range commit.Mutations {
 			t.reached = max(t.reached, m.Version)
+		}
+		for _, id := range t.ancestors { // Whatever they say of the present is stale now.
+			w.process.truths[id].reached = max(w.process.truths[id].reached, t.reached)
 		}
 	}
 	return result
@@ -162,11 +186,19 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	switch {
 	case t.leaders[number] != nil:
 		p.fail("shard %d has two leaders in term %d: %s and %s", w.id, number, t.leaders[number].machine, p.machine)
+	case p.onLostBranch() && w.id != api.CatalogShard:
+		p.fail("%s leads shard %d from a lost branch of history", p.machine, w.id)
+	case number > t.term && w.commands < t.witnessed:
+		p.fail("shard %d has lost commands that a survivor had: %s leads with %d of %d", w.id, p.machine, w.commands, t.witnessed)
 	case number > t.term && w.commands < uint64(len(t.digests)):
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
 	t.leaders[number], t.term = p, max(t.term, number)
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
+}
+
+func (w *watched) Heirs(view *topology.View) []api.ShardID {
+	return w.Machine.(shard.Parent).Heirs(view)
 }
 
 func (w *watched) Read(env shard.Replica) shard.Reader {
@@ -201,6 +233,10 @@ type watchedEnv struct {
 func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	if held := e.process.fetchesHeldUntil - e.process.now; held > 0 && (req.GetFetch() != nil || req.GetAggregate() != nil) {
 		e.After(held, func() { e.Call(to, req, timeout, done) })
+		return
+	}
+	if r := e.process.resharding; r != nil && req.GetPull() != nil && e.process.now < r.pullsHeldUntil {
+		e.After(r.pullsHeldUntil-e.process.now, func() { e.Call(to, req, timeout, done) })
 		return
 	}
 	if intent := req.GetIntent(); intent != nil && intent.Committed == 0 {
@@ -242,6 +278,9 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			if read.Lsn < reached {
 				w.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was committed", w.id, to, read.Lsn, reached)
 			}
+		}
+		if feed := reply.GetFeed(); feed.GetCurrent() && feed.Through < reached {
+			w.process.fail("shard %d took a stale proof from shard %d: at LSN %d, after %d was committed", w.id, to, feed.Through, reached)
 		}
 		if marked := terms[reply.GetMarkedBy()]; marked != 0 && marked < term {
 			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)

@@ -16,6 +16,8 @@ import (
 //
 // A dead node looks the same as one that is out of reach, and is far more common. So the first
 // searches are small, later ones are rare, and all that a node has under way share one budget.
+// So does a node that is overloaded, which every other may miss at once. Their searches must not keep it so.
+// Hence a node that misses it too passes none on to it, and in a large cluster all searches stay small.
 
 const (
 	// The pause between searches doubles from the first to the longest.
@@ -23,6 +25,8 @@ const (
 	// A node passes a search to so many others at most. One search may visit enough nodes to try nearly every path
 	// among six, unless the node has so many under way that they must share.
 	fanOut, searchBudget, nodeBudget = 3, 64, 256
+	// clusterBudget is shared by the searches that all nodes might make for one.
+	clusterBudget = 1024
 
 	// A detour and the link that it stands for are both probed this often. It is given up after three probes are lost.
 	probeInterval = 200 * time.Millisecond
@@ -89,7 +93,7 @@ func (f *Finder) seek(node api.NodeID, wayBack []api.NodeID, now time.Duration) 
 	if s == nil {
 		s = &sought{dueAt: now + longestPause}
 		f.sought[node] = s
-		f.probe([]api.NodeID{f.links.self.GetId(), node})
+		f.Probe(node)
 	}
 	s.wantedAt = now
 	switch {
@@ -127,8 +131,8 @@ func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
 		return
 	}
 	doublings := min(s.searches, 5)
-	budget := max(min(fanOut<<(2*doublings), nodeBudget/len(f.sought), searchBudget), fanOut)
-	f.spread(&wire.Detour{Kind: wire.Detour_SEARCH, Path: direct, Budget: uint32(budget), FromStore: f.links.self.GetStore(), Eras: f.links.view().Eras()})
+	budget := max(min(fanOut<<(2*doublings), nodeBudget/len(f.sought), clusterBudget/max(f.links.view().Size(), 1), searchBudget), fanOut)
+	f.spread(&wire.Detour{Kind: wire.Detour_SEARCH, Path: direct, Budget: uint32(budget), FromStore: f.links.self.GetStore()})
 	s.searches++
 	s.dueAt = now + min(firstPause<<doublings, longestPause)
 }
@@ -138,7 +142,9 @@ func (f *Finder) Receive(d *wire.Detour, now time.Duration) {
 	from, to := d.Path[0], d.Path[len(d.Path)-1]
 	switch {
 	case to != f.links.self.GetId():
-		f.links.pass(to, d)
+		if !f.misses(to) {
+			f.links.pass(to, d)
+		}
 		f.spread(d)
 	case d.Kind == wire.Detour_ANSWER:
 		f.answered(from, &route{path: reversed(d.Path), store: d.FromStore}, now)
@@ -179,7 +185,7 @@ func (f *Finder) spread(d *wire.Detour) {
 
 func (f *Finder) passSearch(d *wire.Detour, to api.NodeID, budget int) {
 	path := slices.Insert(slices.Clone(d.Path), len(d.Path)-1, to)
-	f.links.pass(to, &wire.Detour{Kind: d.Kind, FromStore: d.FromStore, Eras: d.Eras, Path: path, Budget: uint32(budget)})
+	f.links.pass(to, &wire.Detour{Kind: d.Kind, FromStore: d.FromStore, Path: path, Budget: uint32(budget)})
 }
 
 // choose returns at most n nodes that are not on a path, and that this one may well reach.
@@ -190,8 +196,7 @@ func (f *Finder) choose(n int, path []api.NodeID) (chosen []api.NodeID) {
 	}
 	draw := func(upTo int, nodes []api.NodeID) {
 		for _, i := range f.rand.Perm(len(nodes)) {
-			s := f.sought[nodes[i]]
-			if len(chosen) < upTo && (s == nil || !s.broken) && !slices.Contains(path, nodes[i]) && !slices.Contains(chosen, nodes[i]) {
+			if len(chosen) < upTo && !f.misses(nodes[i]) && !slices.Contains(path, nodes[i]) && !slices.Contains(chosen, nodes[i]) {
 				chosen = append(chosen, nodes[i])
 			}
 		}
@@ -207,6 +212,15 @@ func (f *Finder) choose(n int, path []api.NodeID) (chosen []api.NodeID) {
 	draw(n, all)
 	return chosen
 }
+
+// misses reports whether a direct probe of a node is overdue.
+func (f *Finder) misses(node api.NodeID) bool {
+	s := f.sought[node]
+	return s != nil && s.broken
+}
+
+// Probe asks a node for an answer, by the direct link.
+func (f *Finder) Probe(node api.NodeID) { f.probe([]api.NodeID{f.links.self.GetId(), node}) }
 
 func (f *Finder) probe(path []api.NodeID) {
 	f.links.begin(&wire.Detour{Kind: wire.Detour_PROBE, Path: path})

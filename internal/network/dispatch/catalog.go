@@ -59,10 +59,13 @@ func (d *Dispatcher) View() *topology.View {
 }
 
 // Adopt moves the copy forward to a view, if that is newer, and forgets what has gone from it.
-func (d *Dispatcher) Adopt(view *topology.View) {
+func (d *Dispatcher) Adopt(view *topology.View) { d.adopt(view, false) }
+
+// adopt leaves one branch of history for another only if the catalog's leader has confirmed that.
+func (d *Dispatcher) adopt(view *topology.View, confirmed bool) {
 	for {
 		old := d.catalog.view.Load()
-		if view.Version <= old.Version {
+		if old.History().Includes(view.History()) || !confirmed && !view.History().Includes(old.History()) {
 			return
 		}
 		if d.catalog.view.CompareAndSwap(old, view) {
@@ -136,7 +139,7 @@ func (d *Dispatcher) runRefreshes() {
 		view, err := d.config.ReadCatalog(ctx, d.View())
 		cancel()
 		if err == nil {
-			d.Adopt(view)
+			d.adopt(view, true)
 		}
 		r.err = err
 		close(r.done)
@@ -181,11 +184,17 @@ func tableNamed(view *topology.View, name string) (*api.Table, error) {
 	return table, nil
 }
 
+// errAtBase says that a name is that of a local index, or is empty and so means the table itself.
+var errAtBase = errors.New("the base shards hold this index")
+
 // readyIndex returns an index that answers queries, and its compiled definition.
 func (d *Dispatcher) readyIndex(view *topology.View, tableName, name string) (*api.Index, *schema.Index, error) {
 	table, err := tableNamed(view, tableName)
 	if err != nil {
 		return nil, nil, err
+	}
+	if name == "" || topology.LocalIndexNamed(table, name) != nil {
+		return nil, nil, errAtBase
 	}
 	switch index, refusal := topology.ServingIndex(table, name); {
 	case refusal != nil:
@@ -206,8 +215,10 @@ func (d *Dispatcher) compiled(table *api.Table, index *api.Index) *schema.Index 
 // ExpectReady brings the copy up to an index that is known to be ready, or it would call that unready if the catalog went down.
 func (d *Dispatcher) ExpectReady(ctx context.Context, name *api.IndexName) {
 	_ = d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) error {
-		_, _, err := d.readyIndex(view, name.Table, name.Index)
-		return err
+		if _, _, err := d.readyIndex(view, name.Table, name.Index); !errors.Is(err, errAtBase) {
+			return err
+		}
+		return nil
 	})
 }
 

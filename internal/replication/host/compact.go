@@ -57,6 +57,14 @@ func (c *control) compact() {
 	})
 }
 
+// prepareSpare has the log prepare the file for its next segment.
+func (c *control) prepareSpare() {
+	if logs := c.host.cfg.Logs; !c.preparingSpare && logs.WantsSpare() {
+		c.preparingSpare = true
+		c.Offload(logs.PrepareSpare, func() { c.preparingSpare = false })
+	}
+}
+
 // onWorkers runs step on every worker's lane, and then next on this one.
 func (c *control) onWorkers(step func(i int, w *worker, done func()), next func()) {
 	left := len(c.host.workers)

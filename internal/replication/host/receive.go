@@ -35,8 +35,13 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
+	if req.Bulk() {
 		w.admission.Done()
+	}
+	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
+		if !req.Bulk() {
+			w.admission.Done()
+		}
 		respond(reply)
 	})
 	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
@@ -57,7 +62,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
-	arrival := admission.Arrival{Write: req.GetWrite() != nil, Backlog: w.lane.Backlog(), Light: func() bool {
+	arrival := admission.Arrival{Write: req.GetWrite() != nil || req.Bulk(), Backlog: w.lane.Backlog(), Light: func() bool {
 		return req.Account != 0 && cfg.Memory.Light(quota.Account(req.Account))
 	}}
 	if arrival.Write {
@@ -84,7 +89,7 @@ func (h *Host) Receive(from api.NodeID, data []byte) error {
 	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
 		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
 	}
-	h.distribute(from, frame.Envelopes)
+	h.distribute(from, h.fence(from, &frame))
 	return nil
 }
 
@@ -94,7 +99,7 @@ func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 	case d.Kind == wire.Detour_FRAME:
 		return h.Receive(d.Path[0], d.Frame)
 	case lane.Backlog() <= maxBacklog:
-		lane.Post(func() { h.control.finder.Receive(d, lane.Now()) })
+		lane.Post(func() { h.control.receiveDetour(d) })
 	}
 	return nil
 }
@@ -142,7 +147,7 @@ func (h *Host) answerRounds(from api.NodeID, envelopes []*wire.Envelope) []*wire
 		}
 	}
 	if len(answers) > 0 {
-		h.cfg.Network.Send(from, answers, 0)
+		h.send(from, answers, 0)
 	}
 	return left
 }

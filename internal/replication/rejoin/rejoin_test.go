@@ -249,3 +249,20 @@ func position(value string) Position {
 	term, index, _ := strings.Cut(value, "/")
 	return Position{api.Term(number(term)), number(index)}
 }
+
+// Replica 1 has missed that 4 took the place of 2.
+func TestAGiveUpThatLeavesNoMajorityTakesTheDroppedVotersToo(t *testing.T) {
+	behind := &wire.Group{Voters: []*api.Member{{Replica: 1}, {Replica: 2}, {Replica: 3}}, PlacementVersion: 1}
+	for fourToo, want := range map[bool][]api.ReplicaID{false: {3}, true: {3, 4, 2}} {
+		plan := &api.Shard{Version: 2, Joining: []api.ReplicaID{5, 6}, Members: []*api.Member{
+			{Replica: 1}, {Replica: 3, GivenUp: true}, {Replica: 4, GivenUp: fourToo}, {Replica: 5}, {Replica: 6},
+		}}
+		var got []api.ReplicaID
+		for _, m := range LostBy(plan, behind) {
+			got = append(got, m.Replica)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}

@@ -131,9 +131,13 @@ func (r *replica) askForTail(node api.NodeID, end *wire.LogEnd) {
 	}
 }
 
+func holeOf(m *wire.Mend) raftlog.Hole {
+	return raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
+}
+
 // receiveMend needs no term and no phase. An index and a term name the same entries in every log of the shard.
 func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
-	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
+	hole := holeOf(m)
 	if len(m.Entries) == 0 {
 		r.lend(from, m, hole)
 		return
@@ -184,7 +188,7 @@ func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
 }
 
 func (r *replica) restartMended() {
-	r.logger.Info("this replica has fetched entries that a damaged log had lost, or alone held")
+	r.logger.Info("this replica has fetched entries that its log had lost, or that only a damaged replica or a learner held")
 	r.restoreCommit()
 	if former := r.meta.FormerEnd; former != nil && !endsBefore(r.knownEnd(), former) {
 		r.markWhole()

@@ -121,7 +121,8 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	}
 	r.step(r.decode(w))
 	if !candidate.Before(r.lastEntry()) {
-		r.campaignAt = max(r.campaignAt, now+r.backoff) // Give it time to win.
+		// Give it time to win. Two that have split a vote get here together, and must not campaign together again.
+		r.campaignAt = max(r.campaignAt, now+r.set.Lane.Jitter(r.backoff))
 	} else if preVote && r.backoff == campaignWait {
 		r.campaign() // It cannot win, and this replica can.
 	}

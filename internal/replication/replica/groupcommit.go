@@ -8,6 +8,7 @@ import (
 // A node leads so many shards that each seldom has two writes to batch. But every entry on its own costs two
 // frames, two acknowledgements and three syncs. So a busy node proposes for all its shards together, at fixed
 // times, and they share those: this is group commit. A write then waits once, for half of the interval on average.
+// The times are of the wall clock, so that the nodes of a copyset share syncs and frames too. A wrong clock only loses that.
 // journal/packets.md compares it with holding frames on the links.
 
 // DefaultCommitInterval is how often a busy node proposes.
@@ -42,7 +43,8 @@ func (s *Set) joinGroup(t *term) {
 		t.r.touch()
 	default:
 		if interval := s.commitInterval(); len(s.group) == 0 {
-			s.Lane.After(interval-s.Lane.Now()%interval, s.releaseGroup) // All lanes go by one clock.
+			past := time.Duration(uint64(s.Lane.Wall().UnixNano()) % uint64(interval))
+			s.Lane.After(interval-past, s.releaseGroup)
 		}
 		t.inGroup = true
 		s.group = append(s.group, t)
@@ -56,4 +58,9 @@ func (s *Set) releaseGroup() {
 	}
 	clear(s.group)
 	s.group = s.group[:0]
+}
+
+func (t *term) Hurry() {
+	t.inGroup = false
+	t.r.touch()
 }

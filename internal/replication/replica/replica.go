@@ -41,6 +41,9 @@ type replica struct {
 	closed  bool
 	// retiring is set while a Raft that is about to be replaced is flushed.
 	retiring bool
+	// released says that it is dormant, and that others have been seen to have its records.
+	released bool
+	inquiry  inquiry
 
 	term      *term // nil unless it leads
 	published published
@@ -117,6 +120,9 @@ func (r *replica) close() {
 	r.endTerm()
 	r.dismissAll()
 	r.incoming.Abandon()
+	if r.lender != nil {
+		r.lender.Close()
+	}
 	r.hasher.End()
 	r.space.Close()
 }
@@ -151,7 +157,9 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 			r.confirmed(from, body.ReadIndex)
 		}
 	case *wire.Envelope_SnapshotChunk:
-		if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
+		if body.SnapshotChunk.Term == 0 {
+			r.receiveLentChunk(from, body.SnapshotChunk)
+		} else if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
 			r.receiveChunk(from, body.SnapshotChunk)
 		}
 	case *wire.Envelope_Checksum:
@@ -159,6 +167,9 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 	case *wire.Envelope_SnapshotAck:
 		if r.term != nil {
 			r.term.snapshots.Acked(body.SnapshotAck)
+		}
+		if r.lender != nil {
+			r.lender.Acked(body.SnapshotAck)
 		}
 	case *wire.Envelope_RejoinQuery:
 		r.answerRejoin(from, body.RejoinQuery)
@@ -180,6 +191,9 @@ func (r *replica) tick() {
 	r.hasher.Tick(now)
 	r.tickMend(now)
 	r.tickRejoin(now)
+	if r.lender != nil {
+		r.lender.Tick(now)
+	}
 	r.log.StoreCommit()
 	if r.term != nil {
 		r.term.tick(now)

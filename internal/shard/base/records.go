@@ -76,7 +76,7 @@ func (l *leader) load(rowKey []byte) []byte {
 // chooseRows decides how a commit that has its whole new record, or deletes one, is to be stored.
 func (l *leader) chooseRows(c *wire.Commit, old *wire.Stored, unpatched []byte) {
 	c.HadPatch, c.Patchable = unpatched != nil, len(c.Record) >= l.options.PatchBytes
-	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old)
+	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old) || c.ReturnedOld != 0 && len(c.Request) > 0
 	var change patch.Patch
 	if c.Op == wire.Commit_REPLACE && (mayPatch || needsUndo) {
 		change = patch.Between(old.Record, c.Record)
@@ -222,8 +222,8 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	}
 	switch {
 	case l.table == nil, l.oversize.overflows(req.GetRead()):
-	case req.GetScan() != nil:
-		return prefetchPage(req.GetScan())
+	case req.GetScan() != nil, req.GetQuery() != nil:
+		return l.prefetchPage(req)
 	case req.GetWrite() != nil:
 		want(schema.WriteKey(l.table, req.GetWrite()))
 	case req.GetGet() != nil:

@@ -42,3 +42,19 @@ func addSpan(spans []*wire.TimeSpan, first, last int64) []*wire.TimeSpan {
 	}
 	return spans
 }
+
+// cloneSpans is needed since addSpan changes spans in place.
+func cloneSpans(spans []*wire.TimeSpan) (copies []*wire.TimeSpan) {
+	for _, s := range spans {
+		copies = append(copies, s.CloneVT())
+	}
+	return copies
+}
+
+// addSpans returns spans that also cover some others.
+func addSpans(spans, others []*wire.TimeSpan) []*wire.TimeSpan {
+	for _, s := range others {
+		spans = addSpan(spans, s.First, s.Last)
+	}
+	return spans
+}

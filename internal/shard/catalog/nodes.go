@@ -11,9 +11,9 @@ import (
 )
 
 func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
-	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.clusterMillis()}
-	// A store that has been forgotten is not listened to, but does get the news.
-	if n := l.ahead.Node(heartbeat.Node); n != nil {
+	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.millis(l.roll.origin), AgreedTimeMs: l.roll.millis(l.roll.agreedOrigin)}
+	// A store that has been forgotten, or is from a lost branch, is not listened to, but does get the news.
+	if n := l.ahead.Node(heartbeat.Node); n != nil && l.ahead.History().Has(heartbeat.Timeline, heartbeat.Version) {
 		var fresh bool
 		fresh, reply.Resend = l.roll.hear(heartbeat)
 		if fresh && heartbeat.Moved != nil {
@@ -27,17 +27,24 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		}
 		l.roll.contact(n.Id).version = l.machine.view.Version
 	}
-	if heartbeat.Version < l.machine.view.Version {
-		reply.Delta = l.machine.since(heartbeat.Version)
+	respond := func() {
+		if heartbeat.Version < l.machine.view.Version {
+			reply.Delta = l.machine.after(heartbeat.Timeline, heartbeat.Version)
+		}
+		answer(r, reply)
 	}
-	answer(r, reply)
+	if heartbeat.Confirm {
+		l.confirm(r, respond)
+	} else {
+		respond()
+	}
 }
 
 func relocate(e *edit, n, to *api.Node) {
 	if !topology.SameSettings(n, to) {
 		n = e.node(n.Id)
 		n.Address, n.HttpAddress, n.Zone, n.Founder = to.Address, to.HttpAddress, to.Zone, to.Founder
-		n.OldestFormat, n.NewestFormat = to.OldestFormat, to.NewestFormat
+		n.OldestFormat, n.NewestFormat, n.IndexNode = to.OldestFormat, to.NewestFormat, to.IndexNode
 	}
 }
 
@@ -84,7 +91,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 	e.last.Node++
 	id := e.last.Node
 	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founder: n.Founder, Version: e.version}
-	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
+	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat, e.nodes[id].IndexNode = n.OldestFormat, n.NewestFormat, n.IndexNode
 	e.nodes[id].Incarnation = join.Run
 	l.roll.admit(id, join.Run)
 	return id, nil

@@ -43,6 +43,8 @@ type Options struct {
 	CacheBytes cache.Size
 	// SpanSources may be set, so that even the few shards of a small table are refreshed through aggregators.
 	SpanSources int
+	// StubBytes is the size from which only the leader of a unique index stores the record that an entry carries.
+	StubBytes int
 }
 
 func (o Options) forQueries() query.Options {
@@ -63,13 +65,13 @@ func Open(id api.ShardID, space kv.Space, saved []byte, options Options) shard.M
 	return &machine{replicated: state.Open(id, space, saved, options.CacheBytes), options: options}
 }
 
-func (m *machine) Begin(api.Term) {}
+func (m *machine) Begin(api.Term) { m.replicated.Begin() }
 
 func (m *machine) Apply(command []byte) any { return m.replicated.Apply(command) }
 
 func (m *machine) State() []byte { return m.replicated.Save() }
 
-func (m *machine) Checksum(sum io.Writer) shard.Hasher { return shard.HashAsStored(sum, m.State()) }
+func (m *machine) Checksum(sum io.Writer) shard.Hasher { return m.replicated.Checksum(sum) }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
 	return newLeader(m.replicated.State, term, m.options)

@@ -31,7 +31,7 @@ func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
 func digests(s *state.State, ask *wire.Inspect) *wire.InspectReply {
 	reply, size := &wire.InspectReply{}, 0
 	add := func(e state.Entry) {
-		digest := &wire.Digest{Shard: s.ID, Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: s.Schema.Digest(e.Fields, e.Version), Version: e.Version}
+		digest := &wire.Digest{Shard: s.ID, Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: s.Digest(e), Version: e.Version}
 		reply.Entries = append(reply.Entries, digest)
 		size += len(e.Fields)
 	}

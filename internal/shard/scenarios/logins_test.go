@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -149,4 +150,20 @@ func TestAReplacedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
 	s.Hold(changes)
 	s.put("ann", `"email":"a@x","password":"new"`).succeeds()
 	s.expect(emails.logsIn() == 1, "an outdated entry was trusted")
+}
+
+func TestOnlyTheLeaderStoresALargerRecordAndItsSuccessorReadsItOnce(t *testing.T) {
+	s, emails := annSignedUp(t)
+	emails.shard().ByChecksum = true
+	for n := range 2 {
+		s.put("ann", `"email":"a@x","n":%d,"photo":%q`, n, strings.Repeat("x", state.DefaultStubBytes)).succeeds()
+		s.Run(tick)
+		s.expect(emails.logsIn() == 0, "the leader that logged a stub lacks its record")
+
+		emails.shard().Crash()
+		emails.shard().Elect()
+		s.Run(time.Second)
+		s.expect(emails.logsIn() == 1, "the record went through the log")
+		s.expect(emails.logsIn() == 0, "a record that was read is not cached")
+	}
 }

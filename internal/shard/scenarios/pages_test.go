@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -147,7 +148,7 @@ func TestAFilterGoesByTheRecordAndNotByAnIncludedField(t *testing.T) {
 	s.Hold(changes)
 	s.open("ann", 1).succeeds()
 	s.put("bob", `"merchant":1,"open":true,"at":2,"note":"gift"`).succeeds()
-	orders.query(&api.QueryRequest{Filter: []*api.Condition{{Field: "note", Value: record.Text("gift")}}}).shows("bob")
+	orders.query(&api.QueryRequest{Filter: expr.Test(api.Condition_EQ, expr.At(expr.ParsePath("note")), expr.Value(record.Text("gift")))}).shows("bob")
 }
 
 func TestAPageOfLargeRowsEndsAtItsSize(t *testing.T) {

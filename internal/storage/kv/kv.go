@@ -18,6 +18,11 @@ type Engine interface {
 	Spaces() []uint64
 	// Snapshot returns a space, open or not, as of its latest commit. It may have to wait for the disk.
 	Snapshot(id uint64) Snapshot
+	// PacedSnapshot is a Snapshot for one goroutine, which rests often while it takes and reads it. That halves
+	// its speed, but no thread that wakes on its CPU has to wait for long.
+	PacedSnapshot(id uint64) Snapshot
+	// Bytes returns about how much disk a space takes, open or not. It may have to wait for the disk.
+	Bytes(id uint64) uint64
 	// Fill begins to fill a space that has never been used, and is not open.
 	Fill(id uint64) Filler
 	// Drop deletes a space that is not open.
@@ -50,11 +55,19 @@ type Space interface {
 	Commit()
 	// Snapshot returns the space as of its last Commit.
 	Snapshot() Snapshot
-	// Committed costs nothing, and any goroutine may read it. It is for bringing keys into
-	// memory: while the space is being written it is no one state, and may lack the latest commits.
-	Committed() Reader
+	// Prefetch costs next to nothing.
+	Prefetch() Prefetch
 	// Close discards what is not committed.
 	Close()
+}
+
+// Prefetch lets another goroutine make a space's reads ahead of time, and wait for the disk in its place.
+// While the space is being written, what it reads is no one state, and may lack the latest commits.
+type Prefetch interface {
+	Reader
+	// Use is for the space's own goroutine, once the reading is over. While it runs f, the space need
+	// not repeat a read whose keys have not changed since. No read has another result for that.
+	Use(f func())
 }
 
 // Snapshot is a fixed view of a space, which any goroutine may read.

@@ -11,6 +11,7 @@
 //
 //	0000000007.log     a segment: a header, then frames, then stale bytes
 //	0000000007.first   empty; says that the segments before this one are dropped
+//	0000000000.spare   zeros, for the next segment
 //	../log.end         a point that the log has reached
 //
 //	header   magic and version (8) | number (4) | end of the previous segment (4) | salt (8) | CRC (4)
@@ -18,7 +19,7 @@
 //	record   kind (1) | log id | three numbers | length of data | data   (all uvarints)
 //
 // A sync that overwrites is much cheaper than one that grows a file, so new
-// segments are padded ahead with zeros and dropped ones are used again. Each
+// segments are filled ahead with zeros (spare.go) and dropped ones are used again. Each
 // use has a new random salt, which is how neither a stale frame nor a client's
 // bytes can pass for a frame.
 //

@@ -79,6 +79,8 @@ type rig struct {
 	submitted []model
 	durable   int
 	drops     int
+	// spares makes it prepare a new spare before each sync.
+	spares bool
 }
 
 func newRig(t testing.TB, seed uint64) *rig {
@@ -164,6 +166,9 @@ func (r *rig) step() {
 	case n < 80:
 		r.submit(r.rng.Uint64N(lanes))
 	case n < 94:
+		if r.spares {
+			r.store.PrepareSpare()
+		}
 		_, err := r.store.Sync()
 		r.recoverFrom(err)
 	case n < 99:
@@ -274,10 +279,11 @@ func (r *rig) reclaim() {
 // The disk fails at random steps, also during recovery, and power fails with
 // any part of the unsynced blocks and names kept.
 func TestAgainstModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(36) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, seed)
+			r.spares = seed >= 24
 			for range 3000 {
 				r.step()
 			}

@@ -24,7 +24,7 @@ func (s *Store) recover(mustExist bool) error {
 		}
 		// Leaving a number out lets a later start see the loss too.
 		numbers = []uint32{first + 1}
-		g, err := s.directory.begin(unnamed, numbers[0], 0)
+		g, err := s.directory.begin(s.directory.name(unnamed, segmentSuffix), numbers[0], 0)
 		if err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (s *Store) tidy() (first uint32, numbers []uint32, err error) {
 	}
 	numbers = numbered(names, segmentSuffix)
 	dropped, _ := slices.BinarySearch(numbers, first)
-	return first, numbers[dropped:], errors.Join(err, s.recycle(numbers[:dropped]))
+	return first, numbers[dropped:], errors.Join(err, s.directory.removeSpare(), s.recycle(numbers[:dropped]))
 }
 
 // A recovery replays segments in order.
@@ -108,7 +108,7 @@ func (r *recovery) gap(format string, args ...any) {
 
 func (r *recovery) replaySegment(number uint32) error {
 	s := r.store
-	g, err := s.directory.open(number)
+	g, err := s.directory.open(s.directory.name(number, segmentSuffix))
 	if err != nil {
 		return err
 	}

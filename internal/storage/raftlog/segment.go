@@ -100,8 +100,8 @@ func (f directory) sync() error {
 }
 
 // open opens or creates a segment's file. It does not read the header.
-func (f directory) open(number uint32) (*segment, error) {
-	file, err := f.fs.OpenReadWrite(f.name(number, segmentSuffix), vfs.WriteCategoryUnspecified)
+func (f directory) open(name string) (*segment, error) {
+	file, err := f.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (f directory) open(number uint32) (*segment, error) {
 
 // begin turns a spare file into a segment. The header is durable before the
 // file gets its name, so a segment with a bad header is always a damaged one.
-func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error) {
+func (f directory) begin(spare string, number uint32, previousEnd int) (*segment, error) {
 	g, err := f.open(spare)
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error
 		err = g.file.SyncData()
 	}
 	if err == nil {
-		err = f.fs.Rename(f.name(spare, segmentSuffix), f.name(number, segmentSuffix))
+		err = f.fs.Rename(spare, f.name(number, segmentSuffix))
 	}
 	if err == nil {
 		err = f.sync()

@@ -57,6 +57,7 @@ type Store struct {
 	damage       []error  // what Open found
 	found        position // where Open found the log to end
 	end          endFile
+	spare        newSpare
 
 	wake     futex.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
@@ -256,12 +257,8 @@ func (s *Store) write(f *frame) (err error) {
 
 // roll makes a new segment the active one.
 func (s *Store) roll(number uint32, previousEnd int) error {
-	spare := uint32(unnamed)
-	s.mu.Lock()
-	if n := len(s.mu.spares); n > 0 {
-		spare, s.mu.spares = s.mu.spares[n-1], s.mu.spares[:n-1]
-	}
-	s.mu.Unlock()
+	spare, done := s.takeSpare()
+	defer done()
 	g, err := s.directory.begin(spare, number, previousEnd)
 	if err != nil {
 		return err

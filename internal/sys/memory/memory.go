@@ -49,10 +49,10 @@ func DefaultMemory() int64 {
 // Engine is the storage engine's share, for its cache and its write buffers.
 func Engine(memory int64) int64 { return memory * 2 / 5 }
 
-// Cache is what one of a node's replicas may keep of its latest reads. Mostly only
-// leaders keep any, so about a third of all the shares is used.
-func Cache(memory, replicas int64) int {
-	return int(min(memory/4/max(replicas, 1), memory/32, maxCache))
+// Cache is what a replica may keep of its latest reads, on a node with so many of its kind. Index shards are fewer than
+// base shards and take the lookups, so each kind has its own part. Mostly only leaders keep any, so about a third of that is used.
+func Cache(memory, replicasOfKind int64) int {
+	return int(min(memory/6/max(replicasOfKind, 1), memory/32, maxCache))
 }
 
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.
@@ -70,16 +70,18 @@ func Log(memory int64) int64 { return min(memory, 1<<30) }
 // It collects sooner to keep the process within its memory, but always lets the heap grow
 // by a sixth, for a process at a hard limit spends its time collecting and falls further behind.
 // GOGC or GOMEMLIMIT in the environment take precedence.
-func PaceCollector(memory int64) {
+// So many bytes of the memory are left for what is not on the heap.
+func PaceCollector(memory, offHeap int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	pace(cycle{memory: memory})
+	pace(cycle{memory: memory, offHeap: offHeap})
 }
 
 // cycle is the time from one collection to the next.
 type cycle struct {
 	memory    int64
+	offHeap   int64
 	began     time.Time
 	allocated int64 // until then
 	growth    int64
@@ -89,7 +91,7 @@ type cycle struct {
 func (c cycle) next(now time.Time, allocated, live int64) cycle {
 	wanted := float64(allocated-c.allocated) * float64(wantedPeriod) / float64(now.Sub(c.began)+1)
 	busy := int64(min(wanted, float64(min(c.growth*(100+stepPercent)/100, c.memory/4))))
-	return cycle{c.memory, now, allocated, max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))}
+	return cycle{c.memory, c.offHeap, now, allocated, max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))}
 }
 
 // goal is the heap at which the next collection is meant to end. The runtime's
@@ -104,7 +106,7 @@ func pace(ended cycle) {
 	debug.SetGCPercent(int(100 * c.growth / live))
 	overhead := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes") -
 		metric("/memory/classes/heap/free:bytes") - metric("/memory/classes/heap/objects:bytes")
-	debug.SetMemoryLimit(max(memory-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
+	debug.SetMemoryLimit(max(memory-c.offHeap-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
 	runtime.AddCleanup(new(*byte), pace, c)
 }
 

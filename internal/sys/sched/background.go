@@ -71,6 +71,9 @@ func (l *Lane) CountClients(open int) {
 	l.startJobs()
 }
 
+// HasClients reports whether any clients' requests have been open lately.
+func (l *Lane) HasClients() bool { return l.open >= noClients }
+
 // Spare returns how much the lane has for background work. At 1 it runs a job all the time, and beyond that a job may have more under way.
 func (l *Lane) Spare() float64 { return max(idleJobs/max(l.open, 1), 1.0/(restFactor+1)) }
 
@@ -94,7 +97,7 @@ func (l *Lane) HoldBackground(hold bool) {
 }
 
 func (l *Lane) startJobs() {
-	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.open < noClients) {
+	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && !l.HasClients()) {
 		job, start := l.waiting[0], l.Now()
 		l.waiting = l.waiting[1:]
 		l.running++

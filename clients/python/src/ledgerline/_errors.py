@@ -33,9 +33,21 @@ class Forbidden(Error):
 
 
 class NotFound(Error):
-    """No such table, index or record."""
+    """No such record."""
 
     code = "not_found"
+
+
+class NoTable(Error):
+    """No such table. It is no NotFound, so a misspelled name does not pass for a missing record."""
+
+    code = "no_table"
+
+
+class NoIndex(Error):
+    """No such index."""
+
+    code = "no_index"
 
 
 class Duplicate(Error):
@@ -45,9 +57,18 @@ class Duplicate(Error):
 
 
 class ConditionFailed(Error):
-    """if_version or if_absent did not hold."""
+    """condition, if_version or if_absent did not hold."""
 
     code = "condition_failed"
+    record: dict[str, Any] | None = None
+    """With return_on_failure: the record that failed, if there was one."""
+    version: int | None = None
+
+
+class CursorExpired(Error):
+    """A change feed cannot go on from the cursor without a gap. Begin again, with a snapshot."""
+
+    code = "cursor_expired"
 
 
 class Overloaded(Error):
@@ -90,7 +111,9 @@ _BY_CODE = {kind.code: kind for kind in Error.__subclasses__()}
 
 def from_reply(detail: dict[str, Any]) -> Error:
     """Raises KeyError for an unknown code, which says nothing about a write."""
-    error = _BY_CODE[detail["code"]](detail["message"])
+    error = _BY_CODE.get(detail.get("reason", ""), _BY_CODE[detail["code"]])(detail["message"])
+    if isinstance(error, ConditionFailed):
+        error.record, error.version = detail.get("record"), detail.get("version")
     error.retry_after = detail.get("retry_after_ms", 0) / 1000
     error.cluster_time_ms = detail.get("cluster_time_ms")
     return error

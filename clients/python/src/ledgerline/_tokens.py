@@ -34,6 +34,16 @@ class Positions:
         for table, shard, lsn in zip(numbers, numbers, numbers):
             self._lsns[table, shard] = max(lsn, self._lsns.get((table, shard), 0))
 
+    def __len__(self) -> int:
+        return len(self._lsns)
+
+    def remove(self, token: str) -> None:
+        """Forgets a token's shards."""
+        gone = Positions()
+        gone.add(token)
+        for shard in gone._lsns:
+            self._lsns.pop(shard, None)
+
     def token(self) -> str:
         if not self._lsns:
             return ""

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,6 +184,8 @@ func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to or
 				d.dispatch(job{kind: report.Floor, due: due})
 			}
 		}
+		// The last worker is next in line for this thread. Another would have to wake, and wait a moment, to take it.
+		runtime.Gosched()
 	}
 }
 

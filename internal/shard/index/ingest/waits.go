@@ -64,15 +64,25 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 		}
 		return
 	}
+	if slices.ContainsFunc(positions, in.mayBeAhead) {
+		req.Late = in.notCurrent
+		in.awaitChildren(req, positions, in.term.Now(), func() { in.Await(req, positions, done) })
+		return
+	}
 	w := &wait{req: req, sources: 1, done: done}
 	for _, at := range positions {
-		source, _ := in.state.Source(at.Shard)
-		in.awaitLSN(in.sources[source], at.LSN, w)
+		if source, ok := in.state.Source(at.Shard); ok {
+			in.awaitLSN(in.sources[source], at.LSN, w)
+		}
 	}
 	if w.sources > 1 {
-		req.Late = func() *api.Error { return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand()) }
+		req.Late = in.notCurrent
 	}
 	w.arrive()
+}
+
+func (in *Ingester) notCurrent() *api.Error {
+	return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand())
 }
 
 // awaitLSN adds a source's LSN to a wait, unless it is visible already.

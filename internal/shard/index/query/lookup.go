@@ -41,7 +41,7 @@ func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 				s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
 				return
 			}
-			s.findOwner(req, p, holders, func() { s.replyWithOwner(req, nil, 0) })
+			s.findOwner(req, p, holders, func() { s.replyWithOwner(req, p, nil, 0) })
 		})
 	}
 	holders := s.state.Holders(p.Value)
@@ -86,10 +86,11 @@ func (s *Server) findOwner(req *shard.Request, p *schema.Plan, holders []state.H
 	h := holders[0]
 	// Without a barrier this replica may not have heard that the index is dropped, so the base shard must vouch for the build too.
 	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build}
-	s.readRecords(req, s.state.SourceOf(h.RecordKey()), read, func(reply *wire.ReadReply) {
+	s.readRecords(req, read, func(reply *wire.ReadReply) {
 		doc, version := reply.Records[0], reply.Versions[0]
 		now, indexed := s.entryOf(doc, version, h.RecordKey())
 		if indexed && bytes.Equal(now.Key, h.Key) {
+			s.state.CacheRecord(p.Value, h.Key, doc, version)
 			s.replyIfAccepted(req, p, doc, version)
 		} else {
 			s.findOwner(req, p, holders[1:], missed)
@@ -99,18 +100,22 @@ func (s *Server) findOwner(req *shard.Request, p *schema.Plan, holders []state.H
 
 // replyIfAccepted answers with a value's owner, unless the query's filter refuses it.
 func (s *Server) replyIfAccepted(req *shard.Request, p *schema.Plan, doc []byte, version api.LSN) {
-	if !p.Accepts(doc) {
+	if accepted, err := p.Accepts(doc); err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	} else if !accepted || p.Empty() {
 		doc, version = nil, 0
 	}
-	s.replyWithOwner(req, doc, version)
+	s.replyWithOwner(req, p, doc, version)
 }
 
 // replyWithOwner answers with one record, or with none if the version is 0.
-func (s *Server) replyWithOwner(req *shard.Request, doc []byte, version api.LSN) {
+func (s *Server) replyWithOwner(req *shard.Request, p *schema.Plan, doc []byte, version api.LSN) {
 	answer := &api.QueryReply{LagMs: new(uint32)}
 	if version != 0 {
 		answer.Records = [][]byte{doc}
 		answer.Versions = []api.LSN{version}
 	}
+	p.Trim(answer)
 	s.reply(req, answer)
 }

@@ -18,7 +18,7 @@ const maxTokenBytes = 256 << 10
 // plan is a checked query, with the positions that its tokens name in this table.
 type plan struct {
 	*schema.Plan
-	// There is at most one for each source, so no query makes more waiters than there are sources.
+	// There is at most one for each shard, so no query makes more waiters than there are sources.
 	positions []token.Position
 	// roundBytes is the size past which a round of checks takes no further row.
 	roundBytes int
@@ -43,11 +43,16 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (plan,
 		if t.Cluster != catalog.Cluster {
 			return plan{}, api.Errorf(api.Error_INVALID, "a token is from another cluster")
 		}
+		replaced := catalog.Table(s.Table.Id).GetOrigin().GetReplaces()
 		for _, at := range t.Positions {
+			if slices.Contains(replaced, at.Table) {
+				return plan{}, api.Errorf(api.Error_INVALID, "a token is from before table %q was restored, and its write may have been undone; begin a new session", s.Table.Name)
+			}
 			if at.Table != s.Table.Id {
 				continue
 			}
-			if _, ok := s.Source(at.Shard); !ok {
+			// A shard that the catalog does not list may have been split or merged, or be newer than this copy.
+			if listed := catalog.Shard(at.Shard); listed != nil && (listed.Kind != api.Shard_BASE || listed.Table != at.Table) {
 				return plan{}, api.Errorf(api.Error_INVALID, "a token names a shard that table %q does not have", s.Table.Name)
 			}
 			p.positions = append(p.positions, at)

@@ -9,13 +9,16 @@
 //	plan.go      checking a query and its tokens
 //	lookup.go    lookups by a unique value
 //	scan.go      one bucket's rows, and checking them on read
+//	whole.go     this shard's part in a scan of the whole index
 //	large.go     reading pages of large records one at a time, with rests
+//	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
 //	coalesce.go  one answer for identical queries, and relays
 //	page.go      a page, and its forms on the wire
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -29,6 +32,9 @@ import (
 
 // catalogPause is how often a query looks whether its node has heard that the index is ready.
 const catalogPause = 20 * time.Millisecond
+
+// relocatePause is how long a read waits when its base shard has been split or merged, since its node may not have heard of that.
+const relocatePause = 2 * time.Millisecond
 
 // Entries is an index shard's content, as its leader can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
@@ -45,6 +51,8 @@ type Entries interface {
 	Width(value []byte) int
 	// Lag returns how far behind Scan may be.
 	Lag() freshness.Lag
+	// LacksLeases reports whether some rows are untrusted only until a source's lease is renewed.
+	LacksLeases() bool
 	// Expensive reports whether pages cost so much at present that identical queries should be coalesced.
 	Expensive() bool
 }
@@ -73,8 +81,9 @@ type Server struct {
 	hotspots Hotspots
 	options  Options
 
-	windows windows
-	large   map[uint64]*largeScans // by account
+	windows  windows
+	large    map[uint64]*largeScans // by account
+	unleased unleasedScans
 	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
 	watching  []*scan
 	spareRows []state.Entry // see recycle
@@ -163,11 +172,15 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() {
+	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() && len(s.unleased.waiting) == 0 {
 		s.servePage(req, q, p)
 		return
 	}
-	s.windows.coalesce(s.env, req, q, time.Duration(width)*windowPerBucket, func(merged *shard.Request, _ int) { s.servePage(merged, q, p) })
+	window := time.Duration(width) * windowPerBucket
+	if len(s.unleased.waiting) > 0 {
+		window = maxWindow
+	}
+	s.windows.coalesce(s.env, req, q, window, func(merged *shard.Request, _ int) { s.servePage(merged, q, p) })
 }
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
@@ -201,13 +214,37 @@ func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
 	req.Reply(&wire.Reply{Follower: s.term == nil, Result: &wire.Reply_Query{Query: answer}})
 }
 
-// readRecords reads records at their base shard. If it cannot, the query fails: a row is never left out for being hard to check.
-func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, done func(*wire.ReadReply)) {
-	call := &wire.Request{Op: &wire.Request_Read{Read: read}}
-	s.env.CallFor(req, s.state.Table.Ranges[source].Shard, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
+// readRecords reads the first of some records, and those after it that are at the same base shard, as many as that sends.
+// If it cannot, the query fails: a row is never left out for being hard to check.
+func (s *Server) readRecords(req *shard.Request, read *wire.Read, done func(*wire.ReadReply)) {
+	s.readRecordsBy(s.state.Table, req, read, done)
+}
+
+// readRecordsBy goes by some version of the table's ranges. A shard that has been split or merged refuses, and then the catalog's are tried.
+func (s *Server) readRecordsBy(table *api.Table, req *shard.Request, read *wire.Read, done func(*wire.ReadReply)) {
+	to, here := schema.RecordShard(table, read.Keys[0]), read
+	if n := slices.IndexFunc(read.Keys, func(key []byte) bool { return schema.RecordShard(table, key) != to }); n > 0 {
+		here = &wire.Read{Keys: read.Keys[:n], Build: read.Build, RecordBytes: read.RecordBytes}
+	}
+	relocate := func() {
+		switch listed := s.env.View().Table(table.Id); {
+		case req.Answered():
+		case listed == nil || listed.Dropping: // SHARD_GONE would be taken to be said of this shard.
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "table %q has been dropped", table.Name))
+		case s.env.Now() >= req.Deadline:
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged, and its children have yet to answer; try again", to))
+		default:
+			s.readRecordsBy(listed, req, read, done)
+		}
+	}
+	if s.env.View().Shard(to) == nil {
+		s.env.After(relocatePause, relocate)
+		return
+	}
+	s.env.CallFor(req, to, &wire.Request{Op: &wire.Request_Read{Read: here}}, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
 		switch {
-		case reply.Error.GetCode() == api.Error_SHARD_GONE: // The caller would take that to be said of this shard.
-			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "%s", reply.Error.Message))
+		case reply.Error.GetCode() == api.Error_SHARD_GONE:
+			s.env.After(relocatePause, relocate)
 		case reply.Error != nil:
 			req.Fail(reply.Error)
 		case !req.Answered():

@@ -12,7 +12,7 @@ import (
 
 // Entry is one record's place in the index. It is stored under its key as
 //
-//	Version (varint) | RecordAt (varint) | Fields
+//	Version (varint) | twice RecordAt, and one more with a stub (varint) | Fields or Stub
 type Entry struct {
 	// Key is the indexed value, the sort fields and, from RecordAt on, the record's key.
 	Key      []byte
@@ -21,6 +21,8 @@ type Entry struct {
 	Version api.LSN
 	// Fields are those that a page returns. In a unique index they are the whole record, or empty.
 	Fields []byte
+	// Stub, unless empty, stands for a record that this replica was not sent (stubs.go).
+	Stub []byte
 }
 
 // RecordKey returns the key of the entry's record.
@@ -36,15 +38,33 @@ func Within(key, lo, hi []byte) bool {
 	return bytes.Compare(key, lo) >= 0 && bytes.Compare(key, hi) < 0
 }
 
+func appendEntry(dst []byte, e Entry) []byte {
+	dst = binary.AppendUvarint(dst, uint64(e.Version))
+	if len(e.Stub) > 0 {
+		return append(binary.AppendUvarint(dst, uint64(2*e.RecordAt+1)), e.Stub...)
+	}
+	return append(binary.AppendUvarint(dst, uint64(2*e.RecordAt)), e.Fields...)
+}
+
+// readEntry returns an entry that lacks its key, and points into the value.
+func readEntry(value []byte) Entry {
+	version, n := binary.Uvarint(value)
+	at, k := binary.Uvarint(value[max(n, 0):])
+	e, rest := Entry{RecordAt: int(at / 2), Version: api.LSN(version)}, value[max(n, 0)+max(k, 0):]
+	if at%2 == 1 {
+		e.Stub = rest
+	} else {
+		e.Fields = rest
+	}
+	return e
+}
+
 // decodeEntry copies what it is given.
 func decodeEntry(key, value []byte) Entry {
-	version, n := binary.Uvarint(value)
-	recordAt, k := binary.Uvarint(value[n:])
-	fields := value[n+k:]
-	both := make([]byte, 0, len(key)+len(fields))
-	both = append(both, key...)
-	both = append(both, fields...)
-	return Entry{Key: both[:len(key):len(key)], RecordAt: int(recordAt), Version: api.LSN(version), Fields: both[len(key):]}
+	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	e := readEntry(both[len(key):])
+	e.Key = both[:len(key):len(key)]
+	return e
 }
 
 func entryKey(dst, key []byte) []byte { return append(append(dst, entryPrefix), key...) }
@@ -94,19 +114,20 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 		return
 	}
 	m.saved.Newest[source] = max(m.saved.Newest[source], change.Version)
+	version := cmp.Or(change.RecordVersion, change.Version)
 	if m.Unique() {
-		m.owners.Forget(change.Key[:change.RecordAt])
+		m.updateOwner(change, version)
 	}
 	m.key = entryKey(m.key[:0], change.Key)
-	m.value = binary.AppendUvarint(m.value[:0], uint64(cmp.Or(change.RecordVersion, change.Version)))
 	if change.Op == wire.Mutation_PUT {
-		m.value = append(binary.AppendUvarint(m.value, uint64(change.RecordAt)), change.Fields...)
+		m.value = appendEntry(m.value[:0], Entry{RecordAt: int(change.RecordAt), Version: version, Fields: change.Fields, Stub: change.Stub})
 		m.space.Set(m.key, m.value)
 		return
 	}
 	m.space.Delete(m.key)
 	if !m.Scanned(source) {
 		// A chunk that was read before this delete may still come, and must not bring the entry back.
+		m.value = binary.AppendUvarint(m.value[:0], uint64(version))
 		m.space.Set(tombstoneKey(m.key[:0], source, change.Key), m.value)
 	}
 }

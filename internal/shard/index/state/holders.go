@@ -40,15 +40,16 @@ const (
 // applyClaim takes the leader's word if it says that the value has no entry, which spares a follower the read.
 func (m *Machine) applyClaim(source int, claim *wire.Intent, vacant bool) Verdict {
 	invariant.Check(m.Unique(), "only claims are logged, never leave marks")
-	if vacant {
-		value := claim.Key[:claim.RecordAt]
-		invariant.Check(!invariant.On || len(m.readEntriesOf(value)) == 0, "a value that a claim calls vacant has no entry")
-		m.owners.Set(value, nil)
-	}
+	value := claim.Key[:claim.RecordAt]
+	invariant.Check(!invariant.On || !vacant || len(m.readEntriesOf(value)) == 0, "a value that a claim calls vacant has no entry")
 	if claim.Attempt.Before(m.resolved(source)) {
 		return Stale
 	}
-	if len(m.Rivals(claim)) > 0 {
+	var entries []Entry
+	if !vacant {
+		entries = m.EntriesOf(value)
+	}
+	if len(rivalsAmong(m.holders(value, entries), claim)) > 0 {
 		return Blocked
 	}
 	m.claims.Place(source, claim)
@@ -67,8 +68,10 @@ func (s *State) HasClaimsBelow(source int, resolved *wire.Attempt) bool {
 }
 
 // Holders returns the holders of a unique value, those with entries first.
-func (s *State) Holders(value []byte) (holders []Holder) {
-	for _, e := range s.EntriesOf(value) {
+func (s *State) Holders(value []byte) []Holder { return s.holders(value, s.EntriesOf(value)) }
+
+func (s *State) holders(value []byte, entries []Entry) (holders []Holder) {
+	for _, e := range entries {
 		holders = append(holders, Holder{Entry: e})
 	}
 	claim := s.ClaimOn(value)
@@ -80,29 +83,56 @@ func (s *State) Holders(value []byte) (holders []Holder) {
 
 // Rivals returns the holders that stand in a claim's way. A record never collides with itself.
 func (s *State) Rivals(claim *wire.Intent) []Holder {
-	return slices.DeleteFunc(s.Holders(claim.Key[:claim.RecordAt]), func(h Holder) bool { return bytes.Equal(h.Key, claim.Key) })
+	return rivalsAmong(s.Holders(claim.Key[:claim.RecordAt]), claim)
+}
+
+func rivalsAmong(holders []Holder, claim *wire.Intent) []Holder {
+	return slices.DeleteFunc(holders, func(h Holder) bool { return bytes.Equal(h.Key, claim.Key) })
 }
 
 // EntriesOf returns the entries of a unique value.
 func (s *State) EntriesOf(value []byte) []Entry {
-	if owner, cached := s.owners.Get(value); cached {
-		if len(owner) == 0 {
-			return nil
-		}
-		version, n := binary.Uvarint(owner)
-		key, k := protowire.ConsumeBytes(owner[n:])
-		return []Entry{{Key: key, RecordAt: len(value), Version: api.LSN(version), Fields: owner[n+k:]}}
+	entries, cached := s.cachedEntriesOf(value)
+	if cached {
+		return entries
 	}
-	entries := s.readEntriesOf(value)
-	switch len(entries) {
+	switch entries = s.readEntriesOf(value); len(entries) {
 	case 0:
 		s.owners.Set(value, nil)
 	case 1:
-		e := entries[0]
-		s.scratch = append(protowire.AppendBytes(binary.AppendUvarint(s.scratch[:0], uint64(e.Version)), e.Key), e.Fields...)
-		s.owners.Set(value, s.scratch)
+		s.cacheOwner(entries[0])
 	}
 	return entries
+}
+
+func (s *State) cachedEntriesOf(value []byte) (entries []Entry, cached bool) {
+	owner, cached := s.owners.Get(value)
+	if len(owner) == 0 {
+		return nil, cached
+	}
+	version, n := binary.Uvarint(owner)
+	key, k := protowire.ConsumeBytes(owner[n:])
+	return []Entry{{Key: key, RecordAt: len(value), Version: api.LSN(version), Fields: owner[n+k:]}}, true
+}
+
+func (s *State) cacheOwner(e Entry) {
+	s.scratch = append(protowire.AppendBytes(binary.AppendUvarint(s.scratch[:0], uint64(e.Version)), e.Key), e.Fields...)
+	s.owners.Set(e.Key[:e.RecordAt], s.scratch)
+}
+
+// updateOwner keeps a cached value in step with a change to one of its entries. A leader has just looked
+// up the value of each claim, so it caches a new owner before its first lookup. A follower caches nothing.
+func (s *State) updateOwner(change *wire.Mutation, version api.LSN) {
+	value := change.Key[:change.RecordAt]
+	switch entries, cached := s.cachedEntriesOf(value); {
+	case !cached:
+	case len(entries) > 0 && !bytes.Equal(entries[0].Key, change.Key):
+		s.owners.Forget(value)
+	case change.Op == wire.Mutation_PUT:
+		s.cacheOwner(Entry{Key: change.Key, RecordAt: len(value), Version: version, Fields: change.Fields})
+	default:
+		s.owners.Set(value, nil)
+	}
 }
 
 func (s *State) readEntriesOf(value []byte) (entries []Entry) {

@@ -26,6 +26,8 @@ type Machine struct {
 	*State
 
 	recent map[int]*recentWrites // by source, while it is being scanned
+	// tableUnsaved says that the space lacks the latest cutovers of the definition.
+	tableUnsaved bool
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
@@ -35,7 +37,7 @@ type Machine struct {
 // Open makes a Machine from its space and the last result of Save, which is nil for a new shard.
 func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
 	m := &Machine{
-		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes)},
+		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes), unlogged: map[entryVersion][]byte{}},
 		recent: map[int]*recentWrites{},
 	}
 	wire.MustDecode(m.saved, saved)
@@ -45,15 +47,19 @@ func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *
 		m.adopt(table)
 	}
 	for _, c := range m.saved.Intents {
-		m.claims.Place(int(c.Source), c.Intent)
+		m.claims.Place(m.sources[c.Source], c.Intent)
 	}
 	m.saved.Intents = nil
 	return m
 }
 
-// Save returns the part of the state that is kept in memory.
+// Save returns the part of the state that is kept in memory. The space is only ever committed together with that.
 func (m *Machine) Save() []byte {
-	m.saved.Intents = m.claims.asCommands()
+	if m.tableUnsaved {
+		m.tableUnsaved = false
+		m.space.Set([]byte{tablePrefix}, wire.Encode(m.Table))
+	}
+	m.saved.Intents = m.claims.asCommands(m.Table.GetRanges())
 	encoded := wire.Encode(m.saved)
 	m.saved.Intents = nil
 	return encoded
@@ -65,8 +71,12 @@ func (m *Machine) Apply(command []byte) any {
 	c := &m.decoded
 	*c = wire.IndexCommand{}
 	wire.MustDecode(c, command)
-	source := int(c.Source)
+	source, isSource := m.Source(c.Source)
 	switch {
+	case c.Source != 0 && !isSource: // A cutover has overtaken a claim, or a chunk that was late anyway.
+		return Stale
+	case c.Cutover != nil:
+		m.cutOver(c.Cutover.CloneVT())
 	case c.Feed != nil:
 		return m.applyFeed(source, c.Feed)
 	case c.Intent != nil:
@@ -92,6 +102,9 @@ func (m *Machine) Apply(command []byte) any {
 	return nil
 }
 
+// Released returns a commit time after which no value that is free here was let go. It is 0 unless the table's changes have been captured.
+func (s *State) Released() int64 { return s.saved.ReleasedUs }
+
 // MarkIncomplete has the index rebuilt, as if the shard had fallen off a change log.
 func (m *Machine) MarkIncomplete() { m.saved.Lost = true }
 
@@ -116,15 +129,24 @@ func (m *Machine) define(table *api.Table) {
 	}
 }
 
-// adopt takes a definition, which is a table with this build as its only index.
+// Definition returns what an index shard needs to know of its table, with its own build as the only index. It shares their fields.
+func Definition(t *api.Table, build *api.Index) *api.Table {
+	return &api.Table{Id: t.Id, Name: t.Name, Key: t.Key, PartitionFields: t.PartitionFields, Types: t.Types, Ranges: t.Ranges, Version: t.Version, Indexes: []*api.Index{build}}
+}
+
 func (m *Machine) adopt(table *api.Table) {
 	m.Table = table
 	m.Index = table.Indexes[0]
 	m.Schema = schema.NewIndex(table, m.Index.Definition)
 	m.claims = NewIntents(len(table.Ranges), m.Unique())
 	m.sources = map[api.ShardID]int{}
-	for i, r := range table.Ranges {
-		m.sources[r.Shard] = i
+	m.listSources(0)
+}
+
+// listSources notes the sources' positions, from one on.
+func (m *Machine) listSources(from int) {
+	for i, r := range m.Table.Ranges[from:] {
+		m.sources[r.Shard] = from + i
 	}
 }
 
@@ -138,6 +160,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		m.checkFeed(source, feed)
 	}
 	for _, change := range feed.Mutations {
+		m.restoreRecord(change)
 		if change.Version <= checkpoint {
 			continue
 		}
@@ -149,6 +172,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 			m.widen(&api.Spread{Value: change.Key[:change.SortAt], Width: change.Width})
 		}
 		m.claims.End(source, change)
+		m.saved.ReleasedUs = max(m.saved.ReleasedUs, change.TimeUs)
 		m.saved.Changes++
 	}
 	if feed.Through > checkpoint {

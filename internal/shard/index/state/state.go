@@ -23,11 +23,12 @@ import (
 )
 
 // State is the replicated state of one replica, for reading.
-// A source is named by its position among the table's ranges.
+// A source is named by its position among the table's ranges, which holds only until the next cutover. Commands name its shard.
 type State struct {
 	// ID is the shard's.
 	ID api.ShardID
-	// These are nil until the definition has been applied, and never change afterwards.
+	// These are nil until the definition has been applied. Afterwards only a cutover replaces the Table, by one with other ranges.
+	// Its version is one of the catalog that lists all of those.
 	Table  *api.Table
 	Index  *api.Index
 	Schema *schema.Index
@@ -41,6 +42,8 @@ type State struct {
 	// if it has none. It is not replicated, and only saves reads.
 	owners  *cache.Cache
 	scratch []byte
+	// unlogged holds the records that this replica has proposed as stubs. The ingester's queue bounds it.
+	unlogged map[entryVersion][]byte
 }
 
 // Defined reports whether the shard has logged what it is an index of. Nothing else may be asked before.
@@ -57,7 +60,7 @@ func (s *State) Source(shard api.ShardID) (source int, ok bool) {
 
 // SourceOf returns the source that holds a record.
 func (s *State) SourceOf(recordKey []byte) int {
-	return topology.Locate(s.Table.Ranges, schema.Hash(recordKey))
+	return topology.Locate(s.Table.Ranges, schema.RecordHash(s.Table, recordKey))
 }
 
 // Checkpoint returns the LSN up to which the stored entries reflect a source. It only rises.
@@ -73,6 +76,9 @@ func (s *State) Changes() uint64 { return s.saved.Changes }
 
 // Scanned reports whether the last chunk of a source's backfill has been applied.
 func (s *State) Scanned(source int) bool { return s.saved.ScanEnds[source] != 0 }
+
+// ScannedAll reports whether that is so of every source.
+func (s *State) ScannedAll() bool { return !slices.Contains(s.saved.ScanEnds, 0) }
 
 // Covers reports whether a source has been scanned, and its checkpoint has reached its last chunk.
 func (s *State) Covers(source int) bool {

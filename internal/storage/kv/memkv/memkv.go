@@ -121,6 +121,15 @@ func (e *Engine) Spaces() []uint64 {
 	return slices.Sorted(maps.Keys(e.committed))
 }
 
+// Bytes returns the size of a space's keys and values.
+func (e *Engine) Bytes(id uint64) (size uint64) {
+	e.Snapshot(id).Scan(nil, nil, false, func(key, value []byte) bool {
+		size += uint64(len(key) + len(value))
+		return true
+	})
+	return size
+}
+
 // Fill begins to fill an empty space.
 func (e *Engine) Fill(id uint64) kv.Filler {
 	return &filler{engine: e, id: id, tree: spaces{}.clone(id)}
@@ -249,9 +258,16 @@ func (e *Engine) Snapshot(id uint64) kv.Snapshot {
 	return e.committed.clone(id)
 }
 
+// PacedSnapshot does not rest, since a simulation has no threads.
+func (e *Engine) PacedSnapshot(id uint64) kv.Snapshot { return e.Snapshot(id) }
+
 func (s *space) Snapshot() kv.Snapshot { return s.engine.Snapshot(s.id) }
 
-func (s *space) Committed() kv.Reader { return s.Snapshot() }
+func (s *space) Prefetch() kv.Prefetch { return prefetch{s.Snapshot()} }
+
+type prefetch struct{ kv.Reader }
+
+func (prefetch) Use(f func()) { f() }
 
 func (s *space) Close() {
 	s.engine.mu.Lock()

@@ -30,6 +30,7 @@ const (
 
 var (
 	recordBytes = flag.Int("record-bytes", 300, "the size of a record in the benchmarks")
+	settle      = flag.Duration("settle", 0, "in BenchmarkPage, the time from the last delete to the first page")
 	randomKeys  = flag.Bool("random-keys", false, "the benchmarks' new records fall anywhere, and not after the others")
 )
 
@@ -255,7 +256,7 @@ func cpuTime(b *testing.B) time.Duration {
 
 // BenchmarkPage reads 50 rows from a random place, either way, among 1,000 rows between which a million have been deleted.
 func BenchmarkPage(b *testing.B) {
-	const rows = 1_001_000
+	const rows, deletesPerSecond = 1_001_000, 100_000 // No shard takes more.
 	ends := func(n int) bool { return n < 500 || n >= rows-500 }
 	spread := func(n int) bool { return n%1001 == 0 }
 	for _, shape := range []struct {
@@ -294,13 +295,15 @@ func BenchmarkPage(b *testing.B) {
 				rng.Shuffle(len(leaving), func(i, j int) { leaving[i], leaving[j] = leaving[j], leaving[i] })
 			}
 			start := time.Now()
-			for _, n := range leaving {
+			for i, n := range leaving {
 				s.Delete(rowKey(n))
-				commit()
+				if commit(); i%1000 == 0 {
+					time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / deletesPerSecond)))
+				}
 			}
 			s.Commit()
 			e.drain()
-			deleting := time.Since(start)
+			time.Sleep(*settle)
 			var worst time.Duration
 			for b.Loop() {
 				start, from := time.Now(), staying[475+rng.IntN(50)]
@@ -312,7 +315,6 @@ func BenchmarkPage(b *testing.B) {
 				worst = max(worst, time.Since(start))
 			}
 			b.ReportMetric(float64(worst.Microseconds()), "worst-µs")
-			b.ReportMetric(float64(deleting)/rows, "ns/delete")
 			must(b, e.Close())
 		})
 	}

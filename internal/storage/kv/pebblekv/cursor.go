@@ -2,7 +2,6 @@ package pebblekv
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -15,10 +14,12 @@ type cursor struct {
 	// The iterator is bounded to `stretch`, which ends at a hole or at the range's end. `rest` is what follows that hole.
 	stretch, rest keyRange
 
-	// findsHoles is only for the space's own goroutine. It needs the commits that were queued when the cursor
-	// was made: the iterator may not see their keys, and they have already ended the holes that there were.
-	findsHoles bool
-	queued     []*pending
+	// addHole, unless nil, is given the ranges in which the iterator has found only deleted keys.
+	addHole func(r keyRange, deleted int)
+	// pause, unless nil, is called now and then during a long move.
+	pause func()
+	// A hole ends the stretch, and one lies behind the iterator with no live key since.
+	holeAhead, holeBehind bool
 	// The iterator has met no live key since `from`, but so many others, of which `cuts` are a few and `seen` is the last.
 	from, seen []byte
 	passed     int
@@ -55,7 +56,9 @@ func (c *cursor) nextStretch() {
 	if c.holes == nil {
 		return
 	}
-	switch skipped, ok := c.holes.first(r, c.reverse); {
+	skipped, ok := c.holes.first(r, c.reverse)
+	c.holeBehind, c.holeAhead = c.holeAhead, ok
+	switch {
 	case !ok:
 	case c.reverse:
 		c.stretch, c.rest = keyRange{skipped.upper, r.upper}, keyRange{r.lower, skipped.lower}
@@ -73,7 +76,7 @@ func (c *cursor) bound() {
 		return
 	}
 	options := pebble.IterOptions{LowerBound: c.stretch.lower, UpperBound: c.stretch.upper}
-	if c.findsHoles {
+	if c.addHole != nil {
 		options.SkipPoint = c.pass
 	}
 	var err error
@@ -87,7 +90,9 @@ func (c *cursor) pass(key []byte) bool {
 	if !bytes.Equal(key, c.seen) {
 		c.seen = append(c.seen[:0], key...)
 		if c.passed++; c.passed%maxHoleKeys == 0 {
-			c.cuts = append(c.cuts, bytes.Clone(key))
+			if c.cuts = append(c.cuts, bytes.Clone(key)); c.pause != nil {
+				c.pause()
+			}
 		}
 	}
 	return false
@@ -98,14 +103,15 @@ func (c *cursor) arrive(found bool) bool {
 	if !found {
 		c.engine.must(c.it.Error()) // An iterator that fails must not look like one that has ended.
 	}
-	if !c.findsHoles {
+	if c.addHole == nil {
 		return found
 	}
-	if c.passed >= minHoleKeys {
+	if joinsTwo := !found && c.holeBehind && c.holeAhead; joinsTwo || c.passed >= minHoleKeys {
 		c.addHoles(c.crossed(found))
 	}
 	c.passed, c.cuts = 0, nil
 	if found {
+		c.holeBehind = false
 		if c.from = append(c.from[:0], c.it.Key()...); !c.reverse {
 			c.from = append(c.from, 0)
 		}
@@ -137,14 +143,11 @@ func (c *cursor) addHoles(r keyRange) {
 		if c.reverse {
 			near, far = far, near
 		}
-		c.addHole(near, maxHoleKeys)
-		r = far
+		if r = far; !near.empty() {
+			c.addHole(near, maxHoleKeys)
+		}
 	}
-	c.addHole(r, last)
-}
-
-func (c *cursor) addHole(r keyRange, deleted int) {
-	if !r.empty() && !slices.ContainsFunc(c.queued, func(p *pending) bool { return p.setsAny(r) }) {
-		c.holes.add(r, deleted)
+	if !r.empty() {
+		c.addHole(r, last)
 	}
 }

@@ -56,6 +56,7 @@ type Engine struct {
 	queue     commitQueue
 	condition condition
 	garbage   garbage
+	sweeps    sweeps
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
@@ -73,6 +74,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	cfg.Disk = cmp.Or[Disk](cfg.Disk, endlessDisk{})
 	e := &Engine{cfg: cfg, crew: stopper.New()}
 	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
+	e.sweeps = sweeps{around: map[*view][]byte{}, asked: make(chan struct{}, 1)}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
 	adjust(options)
@@ -94,6 +96,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
 	e.crew.Go(e.writeCommits)
+	e.crew.Go(e.sweep)
 	e.crew.Go(func() { e.watch(options.Cache) })
 	return e, nil
 }
@@ -125,8 +128,8 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	e.drain() // It may have been open before.
-	return &space{view: view{e, id, e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id), probe: probe{gap: minProbeGap}}
+	e.drainSpace(id) // It may have been open before.
+	return &space{view: view{e, id, e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id)}
 }
 
 // Snapshot returns a space as of its latest commit.

@@ -40,7 +40,7 @@ func (f *filler) Add(key, value []byte) {
 	if f.table == nil {
 		file, err := e.cfg.FS.Create(f.path, vfs.WriteCategoryUnspecified)
 		e.must(err)
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+		file = vfs.NewSyncingFile(buffered(file), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 		f.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.tables)
 	}
 	f.key = storedKey(f.key[:0], f.id, key)

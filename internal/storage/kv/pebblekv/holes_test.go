@@ -59,16 +59,19 @@ func TestHolesHideNoKey(t *testing.T) {
 		for range rng.IntN(6) {
 			e.writeOldest()
 		}
+		if step%7 == 0 {
+			e.sweepAsked()
+		}
 		reader := kv.Reader(s)
 		if rng.IntN(4) > 0 {
 			if s.Commit(); rng.IntN(4) == 0 {
 				e.drain()
-				reader = s.Committed()
+				reader = s.Prefetch()
 			}
 		}
 		if step%100 == 99 {
 			e.Flush()
-			committed := s.Committed()
+			committed := s.Prefetch()
 			others.Go(func() { readRows(committed, 0, rows, false, rows) })
 		}
 		lo, hi, reverse, limit := rng.IntN(rows/2), rows-rng.IntN(rows/2), rng.IntN(2) == 0, 1+rng.IntN(rows)
@@ -94,7 +97,7 @@ func TestHolesHideNoKey(t *testing.T) {
 func stepsAcross(s *space, lo, hi int, reverse bool) int {
 	r, _ := storedRange(s.id, rowKey(lo), rowKey(hi))
 	s.engine.drain()
-	c := &cursor{view: &s.view, rest: r, reverse: reverse, findsHoles: true}
+	c := &cursor{view: &s.view, rest: r, reverse: reverse, addHole: s.holes.add}
 	defer c.close()
 	if c.first(); c.it == nil {
 		return 0
@@ -103,26 +106,58 @@ func stepsAcross(s *space, lo, hi int, reverse bool) int {
 	return stats.ForwardStepCount[pebble.InternalIterCall] + stats.ReverseStepCount[pebble.InternalIterCall]
 }
 
-func TestNoScanStepsOverAQueuesDeletedKeys(t *testing.T) {
+func TestNoScanStepsOverKeysThatWereDeletedInAnyOrder(t *testing.T) {
+	t.Parallel()
 	const rows = 60_000
-	for _, reverse := range []bool{false, true} {
+	for shape := range 4 {
+		reverse, order := shape&1 > 0, rand.New(rand.NewPCG(1, 1)).Perm(rows)
+		if shape&2 > 0 {
+			slices.Sort(order)
+		}
 		s := uncompacted(t).Space(1).(*space)
+		s.engine.crew.Stop()
 		for _, write := range []func([]byte){func(key []byte) { s.Set(key, []byte{1}) }, s.Delete} {
 			for n := range rows {
-				if write(rowKey(n)); n%100 == 99 {
+				if write(rowKey(order[n])); n%100 == 99 {
 					s.Commit()
 					s.engine.drain()
+					s.engine.sweepAsked()
 				}
 			}
 		}
-		// Each deleted key is two steps, and a probe may be as rare as it can be.
-		if steps := stepsAcross(s, 0, rows, reverse); steps > 2*(maxProbeGap+400) {
+		// Each deleted key is two steps.
+		if steps := stepsAcross(s, 0, rows, reverse); steps > 2*(sweepEvery+400) {
 			t.Errorf("the first scan takes %d steps", steps)
 		}
 		s.Set(rowKey(rows/2), []byte{1})
 		s.Commit()
 		if steps := stepsAcross(s, 0, rows, reverse); steps > 2*(maxHoleKeys+minHoleKeys) {
 			t.Errorf("after a row has come back, a scan takes %d steps", steps)
+		}
+	}
+}
+
+// A key is committed in a range after a sweep has found that empty, and before it has made a hole of it.
+func TestASweepHidesNoKeyThatOvertakesIt(t *testing.T) {
+	const rows = 4 * maxHoleKeys
+	for _, others := range []int{0, maxFilled} {
+		e := uncompacted(t)
+		e.crew.Stop()
+		s := e.Space(1).(*space)
+		for n := range rows {
+			s.Delete(rowKey(n))
+		}
+		s.Commit()
+		all, _ := storedRange(s.id, nil, nil)
+		s.sweepStep(all, false, sync.OnceFunc(func() {
+			for n := range others {
+				s.Set(binary.BigEndian.AppendUint32([]byte{'a'}, uint32(n)), []byte{1})
+			}
+			s.Set(rowKey(rows/2), []byte{1})
+			s.Commit()
+		}))
+		if e.drain(); len(readRows(s, 0, rows, false, rows)) != 1 {
+			t.Errorf("behind %d other keys, the row is hidden", others)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func TestADropFreesItsSpaceThoughNoCompactionFitsButSparesItsSnapshots(t *testin
 	}
 	snapshot.Close()
 	if !e.reclaimDropped(t.Context(), e.garbage.takeDropped()) {
-		t.Errorf("%d bytes are left", e.diskBytes(1))
+		t.Errorf("%d bytes are left", e.Bytes(1))
 	}
 	if count(kept) != rounds*keys {
 		t.Errorf("the other space has %d keys left", count(kept))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
 
 // A flush or a compaction would keep a CPU for seconds, and the kernel lets a thread
@@ -44,7 +46,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return file, err
 	}
-	return &pacedFile{File: file, buffer: bufio.NewWriterSize(file, writeBytes), engine: fs.engine, restedAt: time.Now()}, nil
+	return &pacedFile{File: buffered(file), engine: fs.engine, restedAt: time.Now()}, nil
 }
 
 // Unwrap lets Pebble see which file system it is on.
@@ -52,7 +54,6 @@ func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedFile struct {
 	vfs.File
-	buffer   *bufio.Writer
 	engine   *Engine
 	restedAt time.Time
 }
@@ -63,16 +64,61 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 		sleep(rest)
 		f.restedAt = time.Now()
 	}
-	return f.buffer.Write(p)
+	return f.File.Write(p)
 }
 
-func (f *pacedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f *pacedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f *pacedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
 
-func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
+func buffered(file vfs.File) vfs.File {
+	return bufferedFile{file, bufio.NewWriterSize(file, writeBytes)}
+}
+
+func (f bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+
+func (f bufferedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f bufferedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
 	if err := f.buffer.Flush(); err != nil {
 		return false, err
 	}
 	return f.File.SyncTo(length)
+}
+
+// PacedSnapshot returns a snapshot whose reader works in short time slices too.
+func (e *Engine) PacedSnapshot(id uint64) kv.Snapshot {
+	p := &pacedSnapshot{restedAt: time.Now()}
+	for left := e.queue.through(id); left > 0 && e.writeOldest(); left-- {
+		p.restIfDue()
+	}
+	p.Snapshot = e.Snapshot(id)
+	return p
+}
+
+type pacedSnapshot struct {
+	kv.Snapshot
+	restedAt time.Time
+}
+
+func (p *pacedSnapshot) restIfDue() {
+	if time.Since(p.restedAt) >= timeSlice {
+		sleepAside(timeSlice)
+		p.restedAt = time.Now()
+	}
+}
+
+func (p *pacedSnapshot) Get(key []byte) []byte {
+	p.restIfDue()
+	return p.Snapshot.Get(key)
+}
+
+func (p *pacedSnapshot) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
+	p.Snapshot.Scan(lo, hi, reverse, func(key, value []byte) bool {
+		p.restIfDue()
+		return visit(key, value)
+	})
 }

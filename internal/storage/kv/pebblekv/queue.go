@@ -21,7 +21,10 @@ const (
 )
 
 // A commit's writes never change. They are nil once Pebble has them.
-type commit struct{ writes atomic.Pointer[pending] }
+type commit struct {
+	space  uint64
+	writes atomic.Pointer[pending]
+}
 
 func (c *commit) written() bool { return c.writes.Load() == nil }
 
@@ -45,8 +48,8 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (e *Engine) enqueue(writes *pending) *commit {
-	q, c := &e.queue, &commit{}
+func (e *Engine) enqueue(space uint64, writes *pending) *commit {
+	q, c := &e.queue, &commit{space: space}
 	c.writes.Store(writes)
 	queued := q.bytes.Add(int64(len(writes.bytes)))
 	q.mu.Lock()
@@ -92,6 +95,23 @@ func (e *Engine) drain() {
 	q.mu.Unlock()
 	for ; left > 0 && e.writeOldest(); left-- {
 	}
+}
+
+// drainSpace returns once Pebble has every earlier commit of one space. For a new space, as a lane opens it, that is at once.
+func (e *Engine) drainSpace(id uint64) {
+	for left := e.queue.through(id); left > 0 && e.writeOldest(); left-- {
+	}
+}
+
+// through counts the commits that wait, up to a space's last.
+func (q *commitQueue) through(space uint64) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	count := len(q.list)
+	for count > 0 && q.list[count-1].space != space {
+		count--
+	}
+	return count
 }
 
 // writeOldest reports whether there was a commit to write.

@@ -102,11 +102,15 @@ type space struct {
 	view
 	pending *pending
 	commits []*commit
+	// forgotten counts the commits that are written, and no longer listed.
+	forgotten int
+	// prefetched is the prefetch that is in use, or nil.
+	prefetched *prefetch
 	// spare, unless nil, is the last commit's writes, whose buffers are free once it is written.
 	spare   *pending
 	scratch []byte
 	usage   *usage
-	probe   probe
+	deleted int // keys, since it was opened
 }
 
 func (s *space) stored(key []byte) []byte {
@@ -144,6 +148,9 @@ func (s *space) Get(key []byte) []byte {
 			return value
 		}
 	}
+	if value, ok := s.prefetched.get(key); ok {
+		return value
+	}
 	return s.get(key)
 }
 
@@ -153,6 +160,11 @@ func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) 
 		return
 	}
 	queued, later := s.queuedIn(r), s.pending
+	if s.prefetched != nil && len(queued) == 0 && !later.touches(r) {
+		if r = s.prefetched.scan(r, reverse, visit); r.empty() {
+			return
+		}
+	}
 	if len(queued) > 0 {
 		later = &pending{}
 		for _, p := range slices.Backward(queued) {
@@ -160,7 +172,13 @@ func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) 
 		}
 		later.redo(s.pending, r)
 	}
-	merge(&cursor{view: &s.view, rest: r, reverse: reverse, findsHoles: true, queued: queued}, later, visit)
+	addHole := func(hole keyRange, deleted int) {
+		// The iterator may not see the keys of the queued commits, which have already ended the holes that there were.
+		if !slices.ContainsFunc(queued, func(p *pending) bool { return p.setsAny(hole) }) {
+			s.holes.add(hole, deleted)
+		}
+	}
+	merge(&cursor{view: &s.view, rest: r, reverse: reverse, addHole: addHole}, later, visit)
 }
 
 func (s *space) queuedIn(r keyRange) (touching []*pending) {
@@ -182,7 +200,7 @@ func (s *space) Commit() {
 		s.engine.writeOldest()
 	}
 	for len(s.commits) > 0 && s.commits[0].written() {
-		s.commits = s.commits[1:]
+		s.commits, s.forgotten = s.commits[1:], s.forgotten+1
 	}
 	if s.spare != nil && len(s.commits) == 0 {
 		s.pending = s.spare.emptied()
@@ -192,31 +210,28 @@ func (s *space) Commit() {
 	if s.spare = p; cap(p.bytes) > maxIdleBytes {
 		s.spare = nil
 	}
-	c := s.engine.enqueue(p)
-	s.commits = append(s.commits, c)
+	s.commits = append(s.commits, s.engine.enqueue(s.id, p))
+	s.holes.fill(p)
 
 	deletes := len(p.cleared) > 0
 	for _, w := range p.writes {
-		if len(p.value(w)) > 0 {
-			s.holes.fill(p.key(w))
-		} else {
+		if len(p.value(w)) == 0 {
 			deletes = true
-			s.probe.noteDeleted(p.key(w), c)
+			if s.deleted++; s.deleted%sweepEvery == 0 {
+				s.engine.sweeps.ask(&s.view, p.key(w))
+			}
 		}
 	}
 	if deletes {
 		s.usage.compacted.Store(false)
 	}
-	s.probeIfDue()
 }
 
 func (s *space) Snapshot() kv.Snapshot {
-	s.engine.drain()
+	s.engine.drainSpace(s.id)
 	s.usage.snapshots.Add(1)
 	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}, s.usage}
 }
-
-func (s *space) Committed() kv.Reader { return &s.view }
 
 type snapshot struct {
 	view

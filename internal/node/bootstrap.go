@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,14 +30,17 @@ const (
 	firstLook = 200 * time.Millisecond
 )
 
+// unfit says that this node can never join the cluster that it has found.
+type unfit struct{ error }
+
 // findCluster returns a blank node's id and its first copy of the catalog.
 func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 	var said string
 	n.calledAt = time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, maxRetry) {
 		place, err := n.tryFinding(ctx)
-		if err == nil {
-			return place, nil
+		if _, final := errors.AsType[unfit](err); err == nil || final {
+			return place, err
 		}
 		if refusal := grpcutil.FromStatus(err); refusal != nil {
 			err = refusal
@@ -79,6 +83,9 @@ func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
 		if err := n.dataDir.UseUpInit(); err != nil {
 			return nil, err
 		}
+	}
+	if decision.Refusal != nil {
+		return nil, unfit{decision.Refusal}
 	}
 	return n.join(ctx, decision.Join)
 }

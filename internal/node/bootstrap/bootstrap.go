@@ -24,6 +24,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -56,17 +57,28 @@ type Evidence struct {
 // Decision is either the address of a member to join through, or a new cluster's first
 // catalog, in which the deciding node has the id 1.
 type Decision struct {
-	Join    string
+	Join string
+	// Refusal, unless nil, is why the node must stop and not even ask to join.
+	Refusal error
 	Genesis *api.Delta
+}
+
+// join looks at the formats first, since a member of another release may not understand even the request.
+func join(self, member *wire.Identity, address string) Decision {
+	d := Decision{Join: address}
+	if err := version.Of(self.Node).CheckPeer(version.Of(member.Node)); err != nil {
+		d.Refusal = fmt.Errorf("this node cannot join the cluster of %s, which is left as it is: %w", address, err)
+	}
+	return d
 }
 
 // Decide says what a blank node does now, or else what it is waiting for. A new cluster gets the given id.
 func Decide(e Evidence, cluster uint64) (Decision, error) {
 	if i := slices.IndexFunc(e.Peers, func(a Answer) bool { return a.GetCluster() != 0 }); i >= 0 {
-		return Decision{Join: e.Peers[i].Address}, nil
+		return join(e.Self, e.Peers[i].Identity, e.Peers[i].Address), nil
 	}
 	if e.Caller != nil && e.Quiet < ListenTime {
-		return Decision{Join: e.Caller.Node.Address}, nil
+		return join(e.Self, e.Caller, e.Caller.Node.Address), nil
 	}
 	founders, runs, err := foundersOf(e.Self, e.Peers)
 	switch {
@@ -89,6 +101,8 @@ func foundersOf(self *wire.Identity, answers []Answer) (founders []*api.Node, ru
 			return nil, nil, fmt.Errorf("founder %s does not answer: %w", a.Address, a.Err)
 		case !slices.Equal(a.Founders, self.Founders):
 			return nil, nil, fmt.Errorf("founder %s has other --peers than this node: %v", a.Address, a.Founders)
+		case version.Of(self.Node).CheckPeer(version.Of(a.Node)) != nil:
+			return nil, nil, fmt.Errorf("founder %s knows data %v, and this node %v; run one release on all", a.Address, version.Of(a.Node), version.Of(self.Node))
 		}
 	}
 	answers = slices.SortedFunc(slices.Values(answers), func(a, b Answer) int { // n2 before n10

@@ -67,6 +67,30 @@ func TestWhatABlankNodeDoes(t *testing.T) {
 	}
 }
 
+func TestANodeKeepsAwayFromAReleaseWithNoFormatInCommon(t *testing.T) {
+	knowing := func(a Answer, oldest, newest uint32) Answer {
+		a.Node.OldestFormat, a.Node.NewestFormat, a.Initialized = oldest, newest, true
+		return a
+	}
+	self := knowing(blank("n1", 1), 3, 4)
+	for _, c := range []struct {
+		oldest, newest uint32
+		want           string
+	}{{2, 2, "format 2 is too old"}, {5, 6, "format 5 is too new"}, {2, 3, "<nil>"}, {4, 5, "<nil>"}} {
+		other := knowing(member("n2", 1), c.oldest, c.newest)
+		for _, e := range []Evidence{{Peers: []Answer{self, other}}, {Peers: []Answer{self}, Caller: other.Identity}} {
+			e.Self = self.Identity
+			if d, err := Decide(e, 7); err != nil || !strings.Contains(fmt.Sprint(d.Refusal), c.want) {
+				t.Errorf("beside a member of formats %d to %d: %+v, %v", c.oldest, c.newest, d, err)
+			}
+		}
+		founders := []Answer{self, knowing(blank("n2", 2), c.oldest, c.newest)}
+		if got := outcome(Evidence{Self: self.Identity, Peers: founders, Fresh: true}); strings.Contains(got, "run one release on all") == (c.want == "<nil>") {
+			t.Errorf("beside a founder of formats %d to %d: %s", c.oldest, c.newest, got)
+		}
+	}
+}
+
 func viewOf(nodes api.NodeID) *topology.View {
 	d := &api.Delta{Cluster: 5, Version: 1}
 	for id := range nodes {

@@ -200,7 +200,7 @@ func (f *Dir) load(name string) error {
 	})
 	switch {
 	case err != nil && otherFormat != 0:
-		return fmt.Errorf("it has data format %d, and this version of Ledgerline knows only %v", otherFormat, version.Known)
+		return fmt.Errorf("it has data format %d, and is left as it is: %w", otherFormat, version.Known.Check(otherFormat))
 	case err != nil && otherName != "":
 		return fmt.Errorf("it belongs to node %q, not %q; check --dir and --name", otherName, name)
 	case err != nil:

@@ -1548,9 +1548,11 @@ type NodeStatus struct {
 	Up       bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
 	Replicas uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leaders  uint32                 `protobuf:"varint,4,opt,name=leaders,proto3" json:"leaders,omitempty"`
-	Disk     *Disk                  `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
-	Traffic  *Traffic               `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	Damage   *Damage                `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	// How many of its replicas have yet to rejoin their groups, after a reboot or damage.
+	Rejoining uint32   `protobuf:"varint,6,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
+	Disk      *Disk    `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
+	Traffic   *Traffic `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Damage    *Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The nodes that it reaches only by way of others.
 	Detours       []NodeID `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1611,6 +1613,13 @@ func (x *NodeStatus) GetReplicas() uint32 {
 func (x *NodeStatus) GetLeaders() uint32 {
 	if x != nil {
 		return x.Leaders
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRejoining() uint32 {
+	if x != nil {
+		return x.Rejoining
 	}
 	return 0
 }
@@ -2202,13 +2211,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\xab\x02\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xc9\x02\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x18\n" +
-	"\aleaders\x18\x04 \x01(\rR\aleaders\x12'\n" +
+	"\aleaders\x18\x04 \x01(\rR\aleaders\x12\x1c\n" +
+	"\trejoining\x18\x06 \x01(\rR\trejoining\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x120\n" +
 	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12$\n" +

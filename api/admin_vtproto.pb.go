@@ -600,6 +600,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Up = m.Up
 	r.Replicas = m.Replicas
 	r.Leaders = m.Leaders
+	r.Rejoining = m.Rejoining
 	r.Disk = m.Disk.CloneVT()
 	r.Traffic = m.Traffic.CloneVT()
 	r.Damage = m.Damage.CloneVT()
@@ -1710,6 +1711,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.Traffic.EqualVT(that.Traffic) {
+		return false
+	}
+	if this.Rejoining != that.Rejoining {
 		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
@@ -3406,6 +3410,11 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.Rejoining != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rejoining))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Traffic != nil {
 		size, err := m.Traffic.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4493,6 +4502,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.Traffic != nil {
 		l = m.Traffic.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rejoining != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rejoining))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -8171,6 +8183,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejoining", wireType)
+			}
+			m.Rejoining = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rejoining |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

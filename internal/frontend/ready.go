@@ -13,8 +13,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A node is ready if its replicas have started and a read through it succeeds at some
-// shard. The read is a real one, of no keys, so a leader without a majority fails it.
+// A node is ready if its replicas have started and caught up, and a read through it
+// succeeds at some shard. The read is a real one, of no keys, so a leader without a majority fails it.
 // One shard is enough: a dead shard is dead from every node, and must not take them all
 // out of a load balancer. The reads are made in the background, so that /readyz, which
 // needs no credentials, causes no work.
@@ -32,7 +32,7 @@ func (s *Server) WatchReadiness(ctx context.Context) {
 	host := s.backend.Load().Host
 	var good api.ShardID
 	for {
-		if host.Started() {
+		if host.Started() && host.CaughtUp() {
 			good = s.findServingShard(host, good)
 		}
 		s.serving.Store(good != 0)
@@ -59,6 +59,8 @@ func (s *Server) ready() error {
 		return err
 	case !b.Host.Started():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
+	case !b.Host.CaughtUp():
+		return api.Errorf(api.Error_UNAVAILABLE, "this node is fetching the writes that it has missed")
 	case !s.serving.Load():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node finds no shard that answers; see `ledgerline status`")
 	}

@@ -48,7 +48,8 @@ func (h *heldHost) Call(_ api.ShardID, _ *wire.Request, _ time.Duration, done fu
 	}
 }
 
-func (*heldHost) Started() bool { return true }
+func (*heldHost) Started() bool  { return true }
+func (*heldHost) CaughtUp() bool { return true }
 
 func (*heldHost) View() *topology.View   { return &topology.View{Cluster: 7, Version: 1} }
 func (*heldHost) ClusterTime() time.Time { return time.Now() }

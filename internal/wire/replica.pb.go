@@ -24,18 +24,20 @@ const (
 
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          uint32                 `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	To            api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	From          api.ReplicaID          `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	Term          api.Term               `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       api.Term               `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64                 `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool                   `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       uint32                 `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	To         api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From       api.ReplicaID          `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Term       api.Term               `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    api.Term               `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64                 `protobuf:"varint,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool                   `protobuf:"varint,8,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
+	Entries    []*RaftEntry           `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	// From a leader: the recipient could not yet stand in for another voter.
+	Lagging       bool `protobuf:"varint,12,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *RaftMessage) GetEntries() []*RaftEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
 }
 
 // RaftEntry takes its index from its place in the message.
@@ -1794,7 +1803,7 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xdd\x02\n" +
+	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xf7\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12!\n" +
@@ -1808,7 +1817,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x124\n" +
-	"\aentries\x18\v \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"Q\n" +
+	"\aentries\x18\v \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12\x18\n" +
+	"\alagging\x18\f \x01(\bR\alagging\"Q\n" +
 	"\tRaftEntry\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -32,14 +34,16 @@ const (
 
 type election struct {
 	// The replica that leads, or 0.
-	leader  api.ReplicaID
-	heardAt time.Duration
+	leader            api.ReplicaID
+	heardAt, openedAt time.Duration
 	// The last replica that wrote, and its node. A replica that is behind may know neither.
 	sender     api.ReplicaID
 	senderNode api.NodeID
 
 	campaignAt time.Duration
 	backoff    time.Duration
+	// level says that it has led, or that a leader has found it caught up, since it was opened.
+	level bool
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
 	heldVote *wire.RaftMessage
 	heldAt   time.Duration
@@ -76,6 +80,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if r.leader == w.From {
 			r.heardAt = r.set.Lane.Now()
 		}
+		r.level = r.level || !w.Lagging && r.normal()
 	case raftpb.MsgHeartbeatResp:
 		if r.term != nil && !r.term.mayProbe(w.From) {
 			return
@@ -88,6 +93,21 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		r.probing = r.probing || w.Reject
 	}
 	r.step(r.decode(w))
+}
+
+// lagging reports whether a voter is behind its leader. A shard that has none is no better off for a wait, unless one is about to speak.
+func (r *replica) lagging() bool {
+	plan := r.set.View().Shard(r.shard)
+	if m := membership.Find(plan.GetMembers(), r.id); r.level || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
+		return false
+	}
+	down := 0
+	for _, m := range plan.Members {
+		if r.set.Peer(m.Node).Down {
+			down++
+		}
+	}
+	return r.leader != 0 || 2*down < len(plan.Members) && r.set.Lane.Now() < max(r.heardAt, r.openedAt)+leaderTimeout
 }
 
 func (r *replica) receiveVote(w *wire.RaftMessage) {

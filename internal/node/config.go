@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
@@ -72,6 +73,8 @@ func (c *Config) check() error {
 	switch {
 	case c.Name == "":
 		return errors.New("a node needs a --name")
+	case len(c.Name) > schema.MaxNameBytes:
+		return fmt.Errorf("--name may have at most %d bytes", schema.MaxNameBytes)
 	case c.Dir == "":
 		return errors.New("a node needs a directory: give --dir")
 	case c.Lanes < 1:

@@ -1,6 +1,7 @@
 package base
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -130,6 +131,8 @@ func (l *leader) followCatalog() {
 		return
 	}
 	l.defining = true
+	table = table.CloneVT()
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
 	l.propose(&wire.BaseCommand{Define: table}, func(any) {
 		l.defining = false
 		l.forgetRemovedBuilds()

@@ -1,12 +1,17 @@
 package catalog
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 	"unsafe"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestAChangeWithAnOverlongNameIsNeitherLoggedNorKept(t *testing.T) {
@@ -49,5 +54,58 @@ func TestTheCatalogKeepsNoPartOfACallersMessage(t *testing.T) {
 	w.do(create)
 	if unsafe.StringData(w.leader.(*leader).ahead.TableNamed("orders").Name) == unsafe.StringData(create.GetAlter().GetCreateTable().Name) {
 		t.Error("the table's name is still the request's")
+	}
+}
+
+func (w *world) defineIndex(name string, definition *api.IndexDefinition) *api.Error {
+	create := &api.CreateIndex{Name: &api.IndexName{Table: "orders", Index: name}, Definition: definition}
+	return w.ask(w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}})).Error
+}
+
+func whereOf(bytes int) *api.IndexDefinition {
+	return &api.IndexDefinition{Partition: []string{"a"}, Where: record.Doc(nil).With("b", record.Text(strings.Repeat("x", bytes))), Shards: 1}
+}
+
+func TestALargeWhereIsRefused(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.must(w.defineIndex("fits", whereOf(16_000)))
+	w.refused(w.defineIndex("large", whereOf(17_000)), api.Error_INVALID)
+}
+
+func TestDefinitionsCountAgainstTheCapacity(t *testing.T) {
+	for whereBytes, want := range map[int]api.Error_Code{50: api.Error_UNSPECIFIED, 16_000: api.Error_INVALID} {
+		w := sized(t, 3, 256)
+		w.do(w.createTable("orders", 300))
+		var err *api.Error
+		for i := 0; i < maxIndexesPerTable && err == nil; i++ {
+			err = w.defineIndex(fmt.Sprint("i", i), whereOf(whereBytes))
+		}
+		w.refused(err, want)
+	}
+}
+
+func TestAFailedBuildsListsAreBoundedByTheirBytes(t *testing.T) {
+	key := make([]byte, schema.MaxKeyBytes)
+	for _, tamper := range []func(*api.Shard, *wire.Report){
+		func(s *api.Shard, r *wire.Report) {
+			if s.Kind == api.Shard_INDEX {
+				r.Index.Covered, r.Index.Duplicates = false, slices.Repeat([]*api.Duplicate{{Keys: slices.Repeat([][]byte{key}, 16)}}, api.MaxListed)
+			}
+		},
+		func(s *api.Shard, r *wire.Report) {
+			if s.Kind == api.Shard_INDEX {
+				r.Index.Covered = false
+			} else if s.Kind == api.Shard_BASE {
+				r.Base.Scans = []*wire.ScanReport{{Build: 1, Unindexable: slices.Repeat([]*api.Unindexable{{Key: key, Reason: string(key)}}, api.MaxListed)}}
+			}
+		},
+	} {
+		w := worldWithOrders(t, 3)
+		w.tamper = tamper
+		w.do(w.createIndex(true))
+		w.settlesAt("FAILED")
+		if x := w.orders().Indexes[0]; x.SizeVT() > 65<<10 || len(x.Duplicates)+len(x.Unindexable) == 0 {
+			t.Errorf("the failed build has %d bytes", x.SizeVT())
+		}
 	}
 }

@@ -1,6 +1,13 @@
 package schema
 
-import "github.com/ledgerline/ledgerline/api"
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
 
 // MaxNameBytes is the length of the longest name that a table, an index, a node or an API key could have.
 const MaxNameBytes = 255
@@ -29,4 +36,21 @@ func checkLengths(names ...string) error {
 		}
 	}
 	return nil
+}
+
+// SameIndex reports whether two checked definitions differ only in how they are spelled: 1 or 1.0, and the order in where and in include.
+func SameIndex(a, b *api.IndexDefinition) bool { return canonical(a).EqualVT(canonical(b)) }
+
+// canonical returns a definition in a form that is only good for comparing.
+func canonical(def *api.IndexDefinition) *api.IndexDefinition {
+	var terms []string
+	for name, v := range record.Doc(def.Where).All() {
+		c, _ := newCondition(string(name), api.Condition_EQ, v)
+		terms = append(terms, fmt.Sprintf("%q=%q", c.field, c.key))
+	}
+	slices.Sort(terms)
+	def = def.CloneVT()
+	def.Where = []byte(strings.Join(terms, ","))
+	slices.Sort(def.Include)
+	return def
 }

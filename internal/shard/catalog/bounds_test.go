@@ -109,3 +109,18 @@ func TestAFailedBuildsListsAreBoundedByTheirBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexIsTheSameHoweverItIsSpelled(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	define := func(where string, include ...string) *api.Error {
+		doc, _ := record.FromJSON([]byte(where))
+		return w.defineIndex("x", &api.IndexDefinition{Partition: []string{"a"}, Where: doc, Include: include})
+	}
+	w.must(define(`{"status":"open","paid":1}`, "b", "c"))
+	w.must(define(`{"paid":1.0,"status":"open"}`, "b", "c"))
+	w.must(define(`{"status":"open","paid":1}`, "c", "b"))
+	for _, other := range []string{`{"status":"open"}`, `{"status":"open","paid":"1"}`, `{"status":"open","paid":null}`, `{"status":1,"paid":"open"}`} {
+		w.refused(define(other, "b", "c"), api.Error_INVALID)
+	}
+	w.refused(define(`{"status":"open","paid":1}`, "b"), api.Error_INVALID)
+}

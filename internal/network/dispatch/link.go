@@ -24,6 +24,8 @@ const (
 	// hangUpAfter ends a silent connection. After a long partition, a new connection
 	// gets through sooner than TCP would retransmit on the old one.
 	hangUpAfter = 5 * time.Second
+	// connectTimeout ends a dial before TCP's pauses between its attempts grow to seconds.
+	connectTimeout = 2 * time.Second
 )
 
 var errSilent = errors.New("it does not answer")
@@ -59,6 +61,9 @@ type link struct {
 	// quietSince is when the node last spoke, or began to owe an answer.
 	quietSince time.Duration
 	pinged     bool
+	// unheard says that something has been sent since the node last spoke, be it only a try that is now withdrawn.
+	// So a connection that a partition has swallowed is always ended, and is not found in TCP's back-off once it is needed again.
+	unheard bool
 }
 
 // connection is a connection with its own queue, so that a late flush cannot lose the next one's requests.
@@ -98,6 +103,7 @@ func (l *link) expect() {
 	if !l.owes() {
 		l.quietSince = now
 	}
+	l.unheard = true
 	if !l.watching {
 		l.watching = true
 		l.owner.timer.watch(l, now, l.quietSince+l.owner.config.Silence/2)
@@ -115,7 +121,7 @@ func (l *link) withdraw(id uint64, cancel bool) {
 	}
 }
 
-func (l *link) owes() bool { return len(l.waiting) > 0 || l.pinged }
+func (l *link) owes() bool { return len(l.waiting) > 0 || l.unheard || l.pinged }
 
 func (l *link) enqueue(req *api.NativeRequest) {
 	l.lastID++
@@ -211,7 +217,9 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 
 // openFramed makes a framed connection, which is closed when the context ends.
 func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uint64) (*framed.Conn, error) {
-	raw, err := d.config.Dial(ctx, address)
+	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
+	raw, err := d.config.Dial(dialling, address)
+	cancel()
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +252,7 @@ func (l *link) receive(conn *framed.Conn) error {
 		clipRecords(reply)
 		now := l.owner.timer.now()
 		l.mu.Lock()
-		l.quietSince, l.pinged = now, false
+		l.quietSince, l.pinged, l.unheard = now, false, false
 		if l.suspect.Load() {
 			l.suspect.Store(false)
 		}
@@ -291,7 +299,7 @@ func (l *link) fail(node *api.Node, cause error) {
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
-	l.pinged = false
+	l.pinged, l.unheard = false, false
 	l.queue = outbox.New()
 	if err.Code == api.Error_UNAVAILABLE {
 		l.failure = err

@@ -1,0 +1,36 @@
+package dispatch
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// A try for a node that is cut off is soon answered by another replica, and withdrawn. Its connection must not be left to TCP's back-off.
+func TestANodeOwesAWordAlsoForATryThatIsWithdrawn(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	d := New(Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	defer d.Close()
+	d.Adopt(new(topology.View).Apply(&api.Delta{Version: 1, Nodes: []*api.Node{{Id: 1, Address: silent.Addr().String()}}}))
+
+	l := d.link(1)
+	id, refusal := l.send(&api.NativeRequest{}, make(inbox, 1))
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	l.withdraw(id, false)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp != nil && !l.owes() {
+		t.Error("nobody watches the connection")
+	}
+}

@@ -14,7 +14,8 @@ import (
 //   - Every further try is marked as a retry, which makes the shard log even a refusal (send, in call.go).
 //   - Only a logged result ends it. Any other refusal speaks of its own try alone, and is told as "outcome unknown" (settles, and Router.end).
 //
-// Doubt can also pass, when every try has been refused. The write is then a first try again.
+// Doubt can also pass, when every try has been refused. The write is then a first try again, unless a refusal has already had to be
+// passed over. On a slow network the next would meet another probe, so it asks for a logged result at once.
 
 const (
 	// freeRedirects is how many hints a call follows at once. More mean that replicas name each other, as in a handover.

@@ -203,7 +203,7 @@ func (r *Router) send(c *Call, t Try) *api.Error {
 	if len(c.tries) == MaxTries || r.now >= c.lastSend {
 		return errNoMoreTries
 	}
-	t.Retry = c.Write && (c.InDoubt() || t.Via != 0)
+	t.Retry = c.Write && (c.InDoubt() || c.refusals > 0 || t.Via != 0)
 	t.Timeout, t.sentAt = c.lastSend-r.now, r.now
 	switch {
 	case !r.policy.Lossy && t.Via == 0:

@@ -192,6 +192,23 @@ func TestAFirstTrysResultEndsAWriteWhoseRetryIsStillOut(t *testing.T) {
 	}
 }
 
+// On a slow network each try's refusal would meet a fresh probe, and the write would end in doubt.
+func TestAWriteThatWasRefusedBesideAProbeAsksForALoggedResult(t *testing.T) {
+	d := newDriver(t)
+	d.start(Call{Write: true})
+	d.tick()
+	tries := d.expect(1, 2, 3)
+	d.answer(tries[0], &api.Error{Code: api.Error_DUPLICATE})
+	d.answer(tries[1], notLeader(1))
+	d.answer(tries[2], notLeader(1))
+	for len(d.sent) == 0 {
+		d.tick()
+	}
+	if next := d.take()[0]; next.Node != 1 || !next.Retry {
+		t.Errorf("then it sent %+v", next.Try)
+	}
+}
+
 func TestAForwardedWriteIsARetryAndStaysInDoubt(t *testing.T) {
 	d := newDriver(t)
 	d.health[1] = Suspect

@@ -46,9 +46,16 @@ func (r *Request) MayUseLeaderLease() bool {
 // GatherTime is how long an aggregator collects refreshes. Index shards send theirs at their first tick after a common time.
 const GatherTime = 75 * time.Millisecond
 
-// Dwell returns how long a shard holds a request on purpose.
+// heartbeatDwell keeps a busy catalog from being taken for a lost one. Every node would then ask
+// its other replicas, and look for a detour to it, and together they would never let it recover.
+const heartbeatDwell = 500 * time.Millisecond
+
+// Dwell returns how long a shard may hold a request without that being a sign of trouble.
 func (r *Request) Dwell() time.Duration {
-	if r.GetAggregate() != nil {
+	switch {
+	case r.GetCatalog().GetHeartbeat() != nil:
+		return heartbeatDwell
+	case r.GetAggregate() != nil:
 		return GatherTime
 	}
 	return 0

@@ -16,6 +16,8 @@ import (
 //
 // A dead node looks the same as one that is out of reach, and is far more common. So the first
 // searches are small, later ones are rare, and all that a node has under way share one budget.
+// An overloaded node looks the same too, and every other may miss it at once. Their searches must not keep it so.
+// Hence a node that misses it too passes none on to it, and in a large cluster all searches stay small.
 
 const (
 	// The pause between searches doubles from the first to the longest.
@@ -23,6 +25,8 @@ const (
 	// A node passes a search to so many others at most. One search may visit enough nodes to try nearly every path
 	// among six, unless the node has so many under way that they must share.
 	fanOut, searchBudget, nodeBudget = 3, 64, 256
+	// clusterBudget is shared by the searches that all nodes might make for one.
+	clusterBudget = 1024
 
 	// A detour and the link that it stands for are both probed this often. It is given up after three probes are lost.
 	probeInterval = 200 * time.Millisecond
@@ -127,7 +131,7 @@ func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
 		return
 	}
 	doublings := min(s.searches, 5)
-	budget := max(min(fanOut<<(2*doublings), nodeBudget/len(f.sought), searchBudget), fanOut)
+	budget := max(min(fanOut<<(2*doublings), nodeBudget/len(f.sought), clusterBudget/max(f.links.view().Size(), 1), searchBudget), fanOut)
 	f.spread(&wire.Detour{Kind: wire.Detour_SEARCH, Path: direct, Budget: uint32(budget), FromStore: f.links.self.GetStore(), Eras: f.links.view().Eras()})
 	s.searches++
 	s.dueAt = now + min(firstPause<<doublings, longestPause)
@@ -138,7 +142,9 @@ func (f *Finder) Receive(d *wire.Detour, now time.Duration) {
 	from, to := d.Path[0], d.Path[len(d.Path)-1]
 	switch {
 	case to != f.links.self.GetId():
-		f.links.pass(to, d)
+		if !f.misses(to) {
+			f.links.pass(to, d)
+		}
 		f.spread(d)
 	case d.Kind == wire.Detour_ANSWER:
 		f.answered(from, &route{path: reversed(d.Path), store: d.FromStore}, now)
@@ -190,8 +196,7 @@ func (f *Finder) choose(n int, path []api.NodeID) (chosen []api.NodeID) {
 	}
 	draw := func(upTo int, nodes []api.NodeID) {
 		for _, i := range f.rand.Perm(len(nodes)) {
-			s := f.sought[nodes[i]]
-			if len(chosen) < upTo && (s == nil || !s.broken) && !slices.Contains(path, nodes[i]) && !slices.Contains(chosen, nodes[i]) {
+			if len(chosen) < upTo && !f.misses(nodes[i]) && !slices.Contains(path, nodes[i]) && !slices.Contains(chosen, nodes[i]) {
 				chosen = append(chosen, nodes[i])
 			}
 		}
@@ -206,6 +211,12 @@ func (f *Finder) choose(n int, path []api.NodeID) (chosen []api.NodeID) {
 	draw(n-1, peers)
 	draw(n, all)
 	return chosen
+}
+
+// misses reports whether a direct probe of a node is overdue.
+func (f *Finder) misses(node api.NodeID) bool {
+	s := f.sought[node]
+	return s != nil && s.broken
 }
 
 func (f *Finder) probe(path []api.NodeID) {

@@ -17,6 +17,8 @@ const (
 	probesPerDoubling, maxProbeDoublings = 64, 2
 	// At most so many shards are probed in one tick for being merely slow. When a whole cluster is slow, more would only make it slower.
 	maxSlowProbes = 16
+	// A leader that stays slow is more likely overloaded than lost, so those probes grow rarer too.
+	slowProbesPerDoubling, longestSlowProbeInterval = 6, 400 * time.Millisecond
 	// maxCandidates bounds the waiting calls that are looked at to find a probe.
 	maxCandidates = 8
 )
@@ -208,7 +210,7 @@ func (r *Router) probeAll() {
 func (r *Router) probe(rt *route) {
 	lacksLeader := r.lacksLeader(rt)
 	rt.probeAt = r.now + r.backoff(min(rt.probes/probesPerDoubling, maxProbeDoublings))
-	rt.slowProbeAt = r.now + r.policy.SlowProbeInterval
+	rt.slowProbeAt = r.now + min(r.policy.SlowProbeInterval<<min(rt.probes/slowProbesPerDoubling, 4), longestSlowProbeInterval)
 	rt.probes++
 	first := r.rand.IntN(len(rt.waiting))
 	for i := range min(len(rt.waiting), maxCandidates) {

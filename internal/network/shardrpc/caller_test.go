@@ -136,6 +136,37 @@ func TestOthersAreAskedOnlyIfTheSilentNodesHealthIsUnknown(t *testing.T) {
 	c.hasAsked(1)
 }
 
+// All nodes send heartbeats to the catalog, so a busy one would get all their probes and searches too.
+func TestASlowAnswerToAHeartbeatIsNoSignOfTrouble(t *testing.T) {
+	c := newCaller(t)
+	c.repliedBy(1, &wire.Reply{})
+	heartbeat := &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: &wire.Heartbeat{}}}
+	c.Call(0, shard, &wire.Request{Op: &wire.Request_Catalog{Catalog: heartbeat}}, 2*time.Second, func(*wire.Reply) {})
+	c.hasAsked(1)
+	c.tickAt(4 * slowAfter)
+	c.hasAsked()
+	c.tickAt(6 * slowAfter)
+	c.hasAsked(2, 3)
+}
+
+func TestTheProbesOfALeaderThatStaysSlowGrowRarer(t *testing.T) {
+	c := newCaller(t)
+	c.repliedBy(1, &wire.Reply{})
+	c.Call(0, shard, &wire.Request{}, time.Minute, func(*wire.Reply) {})
+	probes := 0
+	for c.now < 10*time.Second {
+		c.asked = nil
+		if c.tickAt(c.now + slowProbeInterval); slices.Contains(c.asked, 2) {
+			probes++
+			c.refusedBy(2, 1)
+			c.refusedBy(3, 1)
+		}
+	}
+	if probes < 20 || probes > 50 {
+		t.Errorf("%d probes in ten seconds", probes)
+	}
+}
+
 func TestASilentStrangerIsMissedAndAskedAgainOnceADetourIsFound(t *testing.T) {
 	c := newCaller(t)
 	if c.tickAt(slowAfter); !slices.Contains(c.missed, 1) {

@@ -72,6 +72,23 @@ func TestAPushThatOvertakesItsFetchsReplyNamesItsTimeline(t *testing.T) {
 	x.expectLost(false)
 }
 
+// The fetch names only what the index had before the push, so the restored source finds nothing wrong with it.
+func TestALostChangeThatWasPushedWhileAFetchWasUnderWayIsNoticed(t *testing.T) {
+	s := begin(t)
+	x, ids := s.ready(openOrders()), s.neighbours("ann", 4)
+	s.open(ids[0], 0).succeeds()
+	restore := s.home("ann").BackUp()
+	fetches := s.Hold(of(s.home("ann"), sent(fetch)))
+	fetches.Await()
+	s.open(ids[1], 1).succeeds()
+	s.Run(tick)
+
+	restore()
+	s.openAll(ids[2:])
+	fetches.Release()
+	x.expectLost(true)
+}
+
 func TestAChunkFromALostFutureIsNoticed(t *testing.T) {
 	s := begin(t)
 	ids := s.neighbours("ann", 6)

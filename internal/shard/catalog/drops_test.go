@@ -144,6 +144,20 @@ func TestADropWaitsForTheBuildThatARebuildReplaced(t *testing.T) {
 	w.settlesAt("")
 }
 
+// A catalog that was restored, or went on from its last copy, may have forgotten a drop that the shards have logged.
+func TestAnIndexWhoseShardHasRetiredUnaskedIsRebuilt(t *testing.T) {
+	w := worldWithIndex(t, false)
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Build == 1 {
+			r.Index.Retired = true
+		}
+	}
+	w.run(time.Minute)
+	if x := w.view().TableNamed("orders").Indexes; len(x) != 1 || x[0].Build == 1 || x[0].State != api.Index_READY {
+		t.Errorf("the builds are %v", x)
+	}
+}
+
 // Its failure would let records gain values that the old build denies.
 func TestAUniqueRebuildFailsOnlyOnceTheOldBuildIsGone(t *testing.T) {
 	w := worldWithIndex(t, true)

@@ -192,6 +192,32 @@ func TestASuspendedMachineLosesItsLeasesByTheWallClock(t *testing.T) {
 	s.expect(orders.checks("ann", "bob") == 2, "a lease survived the suspension")
 }
 
+func TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing(t *testing.T) {
+	s := begin(t)
+	ids := s.neighbours("ann", 20)
+	for i, id := range ids {
+		s.open(id, i).succeeds()
+	}
+	orders := s.ready(openOrders())
+	fetches := s.Hold(sent(fetch))
+	s.Run(wire.SourceLeaseTime + tick)
+	checks := s.Hold(sent(check))
+	var pages []*call
+	for range 30 {
+		pages = append(pages, orders.list())
+	}
+	s.Run(moment)
+	s.expect(checks.Count() == 4, "%d pages are checking their rows", checks.Count())
+
+	fetches.Release()
+	s.Run(time.Second)
+	s.expect(checks.Count() < 30, "%d pages have checked their rows, though the lease is back", checks.Count())
+	checks.Release()
+	for _, page := range pages {
+		page.shows(ids...)
+	}
+}
+
 func TestADroppedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	orders.shard().View = s.View() // It never hears of the drop.

@@ -62,6 +62,9 @@ func (in *Ingester) Lag() freshness.Lag { return in.provenForAll().current.Age(f
 
 func (in *Ingester) usesLeases() bool { return !in.state.Index.Definition.CheckOnRead }
 
+// LacksLeases reports whether some source's lease is wanted and does not hold.
+func (in *Ingester) LacksLeases() bool { return in.usesLeases() && !in.leasesNow().all }
+
 // wantsLease is false while a source's changes are not getting in, for its marks would only pile up.
 // It is also false while this shard's log stands still. The leader has then likely lost its majority,
 // so it could acknowledge no mark, and each new lease would hold writes up again.

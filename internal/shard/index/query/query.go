@@ -10,6 +10,7 @@
 //	lookup.go    lookups by a unique value
 //	scan.go      one bucket's rows, and checking them on read
 //	large.go     reading pages of large records one at a time, with rests
+//	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
 //	coalesce.go  one answer for identical queries, and relays
 //	page.go      a page, and its forms on the wire
@@ -45,6 +46,8 @@ type Entries interface {
 	Width(value []byte) int
 	// Lag returns how far behind Scan may be.
 	Lag() freshness.Lag
+	// LacksLeases reports whether some rows are untrusted only until a source's lease is renewed.
+	LacksLeases() bool
 	// Expensive reports whether pages cost so much at present that identical queries should be coalesced.
 	Expensive() bool
 }
@@ -73,8 +76,9 @@ type Server struct {
 	hotspots Hotspots
 	options  Options
 
-	windows windows
-	large   map[uint64]*largeScans // by account
+	windows  windows
+	large    map[uint64]*largeScans // by account
+	unleased unleasedScans
 	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
 	watching  []*scan
 	spareRows []state.Entry // see recycle
@@ -163,11 +167,15 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() {
+	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() && len(s.unleased.waiting) == 0 {
 		s.servePage(req, q, p)
 		return
 	}
-	s.windows.coalesce(s.env, req, q, time.Duration(width)*windowPerBucket, func(merged *shard.Request, _ int) { s.servePage(merged, q, p) })
+	window := time.Duration(width) * windowPerBucket
+	if len(s.unleased.waiting) > 0 {
+		window = maxWindow
+	}
+	s.windows.coalesce(s.env, req, q, window, func(merged *shard.Request, _ int) { s.servePage(merged, q, p) })
 }
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"runtime/debug"
+	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -48,7 +51,7 @@ func (p *process) tellFrame(from api.NodeID, data []byte) {
 
 func (m *machine) logger() *slog.Logger {
 	if m.trace.To == nil {
-		return slog.New(slog.DiscardHandler)
+		return slog.New(logWatcher{slog.DiscardHandler, m})
 	}
 	onSchedule := func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey {
@@ -56,5 +59,25 @@ func (m *machine) logger() *slog.Logger {
 		}
 		return a
 	}
-	return slog.New(slog.NewTextHandler(m.trace.To, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: onSchedule})).With("on", m.String())
+	return slog.New(logWatcher{slog.NewTextHandler(m.trace.To, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: onSchedule}), m}).With("on", m.String())
+}
+
+// logWatcher fails a schedule in which Raft ignores a hand-over. That costs a lease and two elections, and shows nowhere else.
+type logWatcher struct {
+	slog.Handler
+	machine *machine
+}
+
+func (logWatcher) Enabled(context.Context, slog.Level) bool { return true }
+
+func (w logWatcher) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return logWatcher{w.Handler.WithAttrs(attrs), w.machine}
+}
+
+func (w logWatcher) Handle(ctx context.Context, r slog.Record) error {
+	// Raft says the same of an ordinary campaign, which is simply repeated. Only one that a leader has ordered comes by stepFollower.
+	if strings.Contains(r.Message, "pending configuration changes") && strings.Contains(string(debug.Stack()), ".stepFollower(") {
+		w.machine.fail("%s ignores a hand-over: %s", w.machine, r.Message)
+	}
+	return w.Handler.Handle(ctx, r)
 }

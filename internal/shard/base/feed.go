@@ -134,7 +134,9 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	if !reply.More && !reply.Trimmed {
 		f.subscriber = from
 		f.pushed = 0
-		reply.Current = afterBarrier
+		if afterBarrier {
+			reply.Current, reply.Leader = true, l.timeline
+		}
 		if afterBarrier && fetch.WantsLease {
 			reply.Lease = l.grant(b, f, fetch.Leader, now)
 		}

@@ -53,7 +53,7 @@ func (l *leader) invalidate(h *hidden) {
 		l.reveal(h)
 		return
 	}
-	mark := &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt, Mark: true, Committed: e.Version, Timeline: l.timelineOf(e.Version)}
+	mark := &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt, Mark: true, Committed: e.Version, Timeline: l.timelineOf(e.Version), Leader: l.timeline}
 	l.term.Call(e.Shard, &wire.Request{Op: &wire.Request_Intent{Intent: mark}}, markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			f.noGrantUntil = l.term.Now() + noGrantTime

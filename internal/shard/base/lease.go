@@ -120,7 +120,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	}
 	w.intend(leave)
 	holder := f.holder
-	l.term.Call(leave.Shard, intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
+	l.term.Call(leave.Shard, l.intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			f.noGrantUntil = l.term.Now() + noGrantTime
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })

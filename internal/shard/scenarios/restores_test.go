@@ -252,3 +252,43 @@ func TestALostChangeDoesNotPassForALaterCloseWithItsLSN(t *testing.T) {
 	s.closeOrder("ann").succeeds()
 	orders.list().shows("bob")
 }
+
+func TestAClaimFromALostTermThatIsUsedAgainEnds(t *testing.T) {
+	s := begin(t)
+	x := s.ready(unique("email"))
+	restore := s.home("ann").BackUp()
+	s.home("ann").FailOver() // The leader after the restore has this term too.
+	held := s.Hold(commits(s.home("ann")))
+	s.signUp("ann", "a@")
+	held.Await()
+
+	restore()
+	held.Release()
+	x.shard().FailOver() // The claim's leader is logged with it.
+	x.expectLost(true)
+	x.rebuild().finish()
+	s.signUp("bob", "a@").succeeds()
+}
+
+func TestAMarkFromALostTermIsNoticed(t *testing.T) {
+	for name, elections := range map[string]int{"that is used again": 1, "that is not reached again": 2} {
+		t.Run(name, func(t *testing.T) {
+			s, orders := twoOrders(t, openOrders())
+			s.ready(&api.IndexDefinition{Partition: []string{"at"}}) // A close then marks first.
+			restore := s.home("ann").BackUp()
+			for range elections {
+				s.home("ann").FailOver()
+			}
+			fetches := s.Hold(of(s.home("ann"), changes)) // Only the mark tells of the term.
+			held := s.Hold(commits(s.home("ann")))
+			s.closeOrder("ann")
+			held.Await()
+			s.expect(orders.intents() == 1, "there are %d marks", orders.intents())
+
+			restore()
+			held.Release()
+			fetches.Release()
+			orders.expectLost(true)
+		})
+	}
+}

@@ -184,3 +184,33 @@ func TestARestEndsWhenAPeerTurnsSlow(t *testing.T) {
 		w.run(2 * time.Second)
 	}
 }
+
+func TestARestThatIsCutShortDoesNotLengthenTheNext(t *testing.T) {
+	var s sickness
+	now := time.Duration(0)
+	for turn := range 24 { // A peer with a lower id is slow in every other window.
+		now += window
+		s.note(true, turn%2 == 1, now)
+	}
+	for end := now + 2*firstRest; now < end; now += window {
+		s.note(false, true, now)
+	}
+	if s.sick {
+		t.Errorf("one spell of five seconds has earned a rest of %v", s.rest)
+	}
+}
+
+// On a machine that they share with other work, nodes are slow in turn. Whoever then waits for a shard to have its preferred leader waits for a rest.
+func TestNodesThatAreSlowInTurnRestForNoLongerThanThatLasted(t *testing.T) {
+	const spell, spells = 1500 * time.Millisecond, 20
+	w := newWard(3)
+	w.run(time.Second)
+	for turn := range spells {
+		p := w.nodes[turn%2]
+		p.starved = 20 * time.Millisecond
+		w.run(spell)
+		p.starved = 0
+	}
+	w.run(spell * spells)
+	w.expect(t, Interval)
+}

@@ -88,3 +88,17 @@ func TestAnyLoadsAndSizesSettle(t *testing.T) {
 		})
 	}
 }
+
+// An eighth of a very small load rounds to nothing, which must not make it worth handing over.
+func TestTheSmallestLoadsSettle(t *testing.T) {
+	for size := 1; size <= MaxSize; size++ {
+		for load := 1; load <= slackOneIn; load++ {
+			c := newCluster(t, 3, 3, 1, 1)
+			for i := range c.nodes {
+				c.nodes[i].Size = size
+			}
+			c.shards[1].Load, c.shards[2].Load = 1000, load
+			c.settle()
+		}
+	}
+}

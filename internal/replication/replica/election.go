@@ -45,6 +45,8 @@ type election struct {
 	heldAt   time.Duration
 	// A vote that came while this replica was bound by a promise.
 	deferredVote *wire.RaftMessage
+	// The version of the shard's plan that the last leader had, if it has told this replica to take over.
+	biddenUnder uint64
 	// Raft is looking for where a follower's log ends, so empty appends matter in this turn.
 	probing bool
 }
@@ -68,6 +70,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if !r.normal() || r.set.stopping {
 			return
 		}
+		r.biddenUnder = w.Index
 		r.flush() // Raft ignores this while a change of the group is committed and not applied, and the last one often comes in the same frame.
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)

@@ -40,6 +40,8 @@ type feed struct {
 	fullUntil   time.Duration
 	// spreads has, by value, the widths that this leader's changes have told it of.
 	spreads map[string]uint32
+	// heardWidths stands for the spreads that it last told of, so that it need not repeat them.
+	heardWidths uint32
 	lease
 }
 
@@ -73,7 +75,10 @@ func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 // hear takes in what a fetch tells of its index shard. None of it needs a barrier.
 func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 	f := l.feedOf(b, from)
-	l.hearSpreads(b, fetch.Spreads)
+	if len(fetch.Spreads) > 0 {
+		l.hearSpreads(b, fetch.Spreads)
+		f.heardWidths = wire.SumOfWidths(fetch.Spreads)
+	}
 	l.hearOfDisks(f, fetch.FullDisk)
 	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
 	if b.State == api.Index_READY {
@@ -127,6 +132,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 		f.sent = reply.Through
 	}
 	l.nameTimeline(reply)
+	reply.HeardWidths = f.heardWidths
 	reply.Scanned = b.State == api.Index_READY || b.scan.Done && len(b.scan.Unindexable) == 0
 	f.subscriber = shard.Address{}
 	f.fetchedAt = now

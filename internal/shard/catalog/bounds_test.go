@@ -124,3 +124,19 @@ func TestAnIndexIsTheSameHoweverItIsSpelled(t *testing.T) {
 	}
 	w.refused(define(`{"status":"open","paid":1}`, "b"), api.Error_INVALID)
 }
+
+func TestARebuildKeepsOnlyTheWidestSpreads(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	w.do(w.createIndex(false))
+	w.settlesAt("READY")
+	widest := &api.Spread{Value: []byte("open"), Width: 7}
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Build == 1 {
+			r.Index.Lost, r.Index.Spreads = true, []*api.Spread{{Value: fmt.Appendf(nil, "%04000d", s.Id), Width: 2}, widest}
+		}
+	}
+	w.until("a new build", func() bool { return w.orders().Indexes[0].Build == 2 })
+	if x := w.orders().Indexes[0]; x.SizeVT() > 9<<10 || !slices.ContainsFunc(x.Frozen, widest.EqualVT) {
+		t.Errorf("the new build has %d spreads, and %d bytes", len(x.Frozen), x.SizeVT())
+	}
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	// minFrozenEntries is the size below which a value is not worth the wider
 	// queries, whatever its share.
 	minFrozenEntries = 100_000
+	// A build's frozen spreads are kept like its definition. They may have between so many bytes, as the cluster has room.
+	minFrozenBytes, maxFrozenBytes = 256, 8 << 10
 )
 
 // sample estimates the entries that some base shards will give a new index.
@@ -86,6 +89,23 @@ func spreads(x *api.Index, reports []*wire.Report) []*api.Spread {
 		widen(r.GetIndex().GetSpreads())
 	}
 	return byValue(widths)
+}
+
+// freeze gives a new build of a table the widest of some spreads. Any of the others that is still hot is found again.
+func (l *leader) freeze(t *api.Table, x *api.Index, spreads []*api.Spread) {
+	slices.SortStableFunc(spreads, func(a, b *api.Spread) int { return cmp.Compare(b.Width, a.Width) })
+	for room := maxFrozenBytes; room >= minFrozenBytes; room /= 2 {
+		widths, left := map[string]uint32{}, room
+		for _, s := range spreads {
+			if size := s.SizeVT(); size <= left {
+				widths[string(s.Value)] = s.Width
+				left -= size
+			}
+		}
+		if x.Frozen = byValue(widths); l.checkCapacity(t.Id, l.layoutOf(t)) == nil {
+			return
+		}
+	}
 }
 
 func byValue(widths map[string]uint32) (spreads []*api.Spread) {

@@ -93,9 +93,9 @@ func TestAFailedBuildsListsAreBoundedByTheirBytes(t *testing.T) {
 			}
 		},
 		func(s *api.Shard, r *wire.Report) {
-			if s.Kind == api.Shard_INDEX {
+			if r.Index != nil {
 				r.Index.Covered = false
-			} else if s.Kind == api.Shard_BASE {
+			} else if r.Base != nil {
 				r.Base.Scans = []*wire.ScanReport{{Build: 1, Unindexable: slices.Repeat([]*api.Unindexable{{Key: key, Reason: string(key)}}, api.MaxListed)}}
 			}
 		},

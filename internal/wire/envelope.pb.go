@@ -79,8 +79,11 @@ func (Detour_Kind) EnumDescriptor() ([]byte, []int) {
 // Frame is all that one node has to say to another at one moment. Frames may
 // be concatenated, and may be lost.
 type Frame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelopes     []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// The era and the version of the sender's copy of the catalog. Of frames that are joined, the last one's count.
+	Era           uint64 `protobuf:"fixed64,2,opt,name=era,proto3" json:"era,omitempty"`
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +123,20 @@ func (x *Frame) GetEnvelopes() []*Envelope {
 		return x.Envelopes
 	}
 	return nil
+}
+
+func (x *Frame) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Frame) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Envelope goes from one shard's replica to another's. Shard 0 is the node itself.
@@ -465,10 +482,9 @@ type Detour struct {
 	Kind  Detour_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.Detour_Kind" json:"kind,omitempty"`
 	// From the sender to the node that it is for, both included.
 	Path []api.NodeID `protobuf:"varint,2,rep,packed,name=path,proto3" json:"path,omitempty"`
-	// What a connection's handshake would say: the stores at the two ends, and the eras of the sender's catalog.
-	FromStore uint64   `protobuf:"fixed64,3,opt,name=from_store,json=fromStore,proto3" json:"from_store,omitempty"`
-	ToStore   uint64   `protobuf:"fixed64,4,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
-	Eras      []uint64 `protobuf:"varint,5,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	// What a connection's handshake would say: the stores at the two ends.
+	FromStore uint64 `protobuf:"fixed64,3,opt,name=from_store,json=fromStore,proto3" json:"from_store,omitempty"`
+	ToStore   uint64 `protobuf:"fixed64,4,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	// With a search: how many more nodes it may be passed to, each to be added before the last.
 	Budget        uint32 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`
 	Frame         []byte `protobuf:"bytes,7,opt,name=frame,proto3" json:"frame,omitempty"`
@@ -532,13 +548,6 @@ func (x *Detour) GetToStore() uint64 {
 		return x.ToStore
 	}
 	return 0
-}
-
-func (x *Detour) GetEras() []uint64 {
-	if x != nil {
-		return x.Eras
-	}
-	return nil
 }
 
 func (x *Detour) GetBudget() uint32 {
@@ -1355,9 +1364,11 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"l\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xb7\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb7\b\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1386,15 +1397,14 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
 	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancel\x121\n" +
 	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detourB\x06\n" +
-	"\x04body\"\x8c\x02\n" +
+	"\x04body\"\xf8\x01\n" +
 	"\x06Detour\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.ledgerline.wire.Detour.KindR\x04kind\x12\x1e\n" +
 	"\x04path\x18\x02 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04path\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x03 \x01(\x06R\tfromStore\x12\x19\n" +
-	"\bto_store\x18\x04 \x01(\x06R\atoStore\x12\x12\n" +
-	"\x04eras\x18\x05 \x03(\x04R\x04eras\x12\x16\n" +
+	"\bto_store\x18\x04 \x01(\x06R\atoStore\x12\x16\n" +
 	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x14\n" +
 	"\x05frame\x18\a \x01(\fR\x05frame\"4\n" +
 	"\x04Kind\x12\t\n" +

@@ -217,9 +217,7 @@ type Hello struct {
 	Node  api.NodeID `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Store uint64     `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The data format that the caller knows its cluster to be at. Those that it can read are in `from`.
-	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
-	// The eras in its copy of the catalog.
-	Eras          []uint64 `protobuf:"fixed64,21,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,21 +287,13 @@ func (x *Hello) GetFormat() uint32 {
 	return 0
 }
 
-func (x *Hello) GetEras() []uint64 {
-	if x != nil {
-		return x.Eras
-	}
-	return nil
-}
-
 // Welcome answers a Hello. Frames follow only if it is accepted.
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Accepted bool                   `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// As in Hello.
-	Format        uint32   `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
-	Eras          []uint64 `protobuf:"fixed64,21,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,13 +347,6 @@ func (x *Welcome) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
-}
-
-func (x *Welcome) GetEras() []uint64 {
-	if x != nil {
-		return x.Eras
-	}
-	return nil
 }
 
 // Inspection is what a node would tell the catalog of its replicas.
@@ -460,20 +443,18 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x06wanted\"q\n" +
 	"\rDiscoverReply\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12)\n" +
-	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\xac\x01\n" +
+	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\x98\x01\n" +
 	"\x05Hello\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x12\n" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12\x1e\n" +
 	"\x04node\x18\x02 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\x12\x12\n" +
-	"\x04eras\x18\x15 \x03(\x06R\x04eras\"\x88\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"t\n" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\x12\x12\n" +
-	"\x04eras\x18\x15 \x03(\x06R\x04eras\"\xea\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xea\x01\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +

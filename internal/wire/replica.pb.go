@@ -709,6 +709,8 @@ type ReplicaMeta struct {
 	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
 	// The incarnation of its node in which it was last normal, or 0. While that lasts, its disk is no old copy.
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
+	// While it is rejoining: its crash vector when it was last normal.
+	NormalVector []*Incarnation `protobuf:"bytes,20,rep,name=normal_vector,json=normalVector,proto3" json:"normal_vector,omitempty"`
 	// It has begun to recover, and is not yet normal again.
 	Rejoining bool `protobuf:"varint,10,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	// The space whose state it has given up. It is kept until a snapshot is installed.
@@ -811,6 +813,13 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 	return 0
 }
 
+func (x *ReplicaMeta) GetNormalVector() []*Incarnation {
+	if x != nil {
+		return x.NormalVector
+	}
+	return nil
+}
+
 func (x *ReplicaMeta) GetRejoining() bool {
 	if x != nil {
 		return x.Rejoining
@@ -911,8 +920,10 @@ type Mend struct {
 	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Only a log that has this entry holds the same ones before it. If it is just before `first`, it is the end of the asker's log.
-	Anchor        *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Anchor  *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Entries []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They answer a fetch, and come from the log of this replica, which is the more up to date.
+	Lender        api.ReplicaID `protobuf:"varint,5,opt,name=lender,proto3" json:"lender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +984,13 @@ func (x *Mend) GetEntries() []*RaftEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Mend) GetLender() api.ReplicaID {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
 }
 
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
@@ -1180,8 +1198,10 @@ type RejoinQuery struct {
 	// That of the newest group that the asker knows. A node whose catalog is
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless absent, the asker wants what the other has beyond this end of its own log.
+	Fetch         *LogEnd `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinQuery) Reset() {
@@ -1242,6 +1262,13 @@ func (x *RejoinQuery) GetPlacementVersion() uint64 {
 	return 0
 }
 
+func (x *RejoinQuery) GetFetch() *LogEnd {
+	if x != nil {
+		return x.Fetch
+	}
+	return nil
+}
+
 // RejoinAnswer is sent once all that it says is durable.
 type RejoinAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1267,7 +1294,9 @@ type RejoinAnswer struct {
 	// The shard in its node's copy of the catalog. While the catalog is down, the asker has no other way to a newer one.
 	Plan *api.Shard `protobuf:"bytes,13,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Its disk may be an old copy, but has forgotten nothing that a log which ends here lacks.
-	Target        *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
+	Target *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
+	// Where the log ends of a replica that is no voter, and so cannot bring others up to it by leading.
+	Unled         *LogEnd `protobuf:"bytes,15,opt,name=unled,proto3" json:"unled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1432,13 @@ func (x *RejoinAnswer) GetPlan() *api.Shard {
 func (x *RejoinAnswer) GetTarget() *LogEnd {
 	if x != nil {
 		return x.Target
+	}
+	return nil
+}
+
+func (x *RejoinAnswer) GetUnled() *LogEnd {
+	if x != nil {
+		return x.Unled
 	}
 	return nil
 }
@@ -1861,7 +1897,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xbd\x04\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\x80\x05\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1870,7 +1906,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
-	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12A\n" +
+	"\rnormal_vector\x18\x14 \x03(\v2\x1c.ledgerline.wire.IncarnationR\fnormalVector\x12\x1c\n" +
 	"\trejoining\x18\n" +
 	" \x01(\bR\trejoining\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
@@ -1881,12 +1918,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbe\x01\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
-	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"]\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
+	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\"]\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -1900,12 +1938,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vCrashVector\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xb2\x01\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xe1\x01\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xda\x04\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12-\n" +
+	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\"\x89\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -1924,7 +1963,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
 	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
-	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\"\x8f\x02\n" +
+	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12-\n" +
+	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\"\x8f\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -2012,26 +2052,29 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	22, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	9,  // 13: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	9,  // 14: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 15: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 17: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 18: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 19: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 20: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 21: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 22: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	9,  // 23: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	17, // 24: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	24, // 25: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 11: ledgerline.wire.ReplicaMeta.normal_vector:type_name -> ledgerline.wire.Incarnation
+	9,  // 12: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	23, // 13: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	9,  // 14: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	9,  // 15: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 16: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	12, // 17: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 18: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	9,  // 19: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	12, // 20: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 21: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 22: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 23: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	23, // 24: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	9,  // 25: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	9,  // 26: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	17, // 27: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	24, // 28: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

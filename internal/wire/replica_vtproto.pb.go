@@ -287,6 +287,13 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 		}
 		r.Vector = tmpContainer
 	}
+	if rhs := m.NormalVector; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NormalVector = tmpContainer
+	}
 	if rhs := m.PlanAtGiveUp; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
 			r.PlanAtGiveUp = vtpb.CloneVT()
@@ -331,6 +338,7 @@ func (m *Mend) CloneVT() *Mend {
 	r.First = m.First
 	r.Last = m.Last
 	r.Anchor = m.Anchor.CloneVT()
+	r.Lender = m.Lender
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -421,6 +429,7 @@ func (m *RejoinQuery) CloneVT() *RejoinQuery {
 	r.From = m.From
 	r.To = m.To
 	r.PlacementVersion = m.PlacementVersion
+	r.Fetch = m.Fetch.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -455,6 +464,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Current = m.Current
 	r.Target = m.Target.CloneVT()
+	r.Unled = m.Unled.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1022,6 +1032,23 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.TargetIn != that.TargetIn {
 		return false
 	}
+	if len(this.NormalVector) != len(that.NormalVector) {
+		return false
+	}
+	for i, vx := range this.NormalVector {
+		vy := that.NormalVector[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1085,6 +1112,9 @@ func (this *Mend) EqualVT(that *Mend) bool {
 				return false
 			}
 		}
+	}
+	if this.Lender != that.Lender {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1220,6 +1250,9 @@ func (this *RejoinQuery) EqualVT(that *RejoinQuery) bool {
 	if this.PlacementVersion != that.PlacementVersion {
 		return false
 	}
+	if !this.Fetch.EqualVT(that.Fetch) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1314,6 +1347,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if !this.Target.EqualVT(that.Target) {
+		return false
+	}
+	if !this.Unled.EqualVT(that.Unled) {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
@@ -2186,6 +2222,20 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NormalVector) > 0 {
+		for iNdEx := len(m.NormalVector) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NormalVector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.TargetIn != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetIn))
@@ -2384,6 +2434,11 @@ func (m *Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lender != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lender))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -2611,6 +2666,16 @@ func (m *RejoinQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fetch != nil {
+		size, err := m.Fetch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.PlacementVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
 		i--
@@ -2682,6 +2747,16 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Unled != nil {
+		size, err := m.Unled.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.Target != nil {
 		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
@@ -3520,6 +3595,12 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.TargetIn != 0 {
 		n += 10
 	}
+	if len(m.NormalVector) > 0 {
+		for _, e := range m.NormalVector {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3561,6 +3642,9 @@ func (m *Mend) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Lender != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lender))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3651,6 +3735,10 @@ func (m *RejoinQuery) SizeVT() (n int) {
 	if m.PlacementVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
 	}
+	if m.Fetch != nil {
+		l = m.Fetch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3720,6 +3808,10 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	}
 	if m.Target != nil {
 		l = m.Target.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unled != nil {
+		l = m.Unled.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FormerEnd != nil {
@@ -5812,6 +5904,40 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TargetIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NormalVector", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NormalVector = append(m.NormalVector, &Incarnation{})
+			if err := m.NormalVector[len(m.NormalVector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6060,6 +6186,25 @@ func (m *Mend) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lender", wireType)
+			}
+			m.Lender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lender |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6550,6 +6695,42 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fetch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fetch == nil {
+				m.Fetch = &LogEnd{}
+			}
+			if err := m.Fetch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7013,6 +7194,42 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Target = &LogEnd{}
 			}
 			if err := m.Target.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unled", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unled == nil {
+				m.Unled = &LogEnd{}
+			}
+			if err := m.Unled.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -48,6 +48,10 @@ type Report struct {
 	GivenUp []api.ReplicaID `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
+	// The replica has its answers, but they may all be from old copies, so it waits for its node's view to be confirmed.
+	InDoubt bool `protobuf:"varint,23,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The node of the voter that the leader's group has demoted, or 0.
+	Demoted api.NodeID `protobuf:"varint,24,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
 	Load          *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -164,6 +168,20 @@ func (x *Report) GetGivenUp() []api.ReplicaID {
 func (x *Report) GetWaitingDamaged() api.ReplicaID {
 	if x != nil {
 		return x.WaitingDamaged
+	}
+	return 0
+}
+
+func (x *Report) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Report) GetDemoted() api.NodeID {
+	if x != nil {
+		return x.Demoted
 	}
 	return 0
 }
@@ -442,7 +460,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc1\x04\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x82\x05\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -457,7 +475,10 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\aremoved\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12%\n" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
-	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x17\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x19\n" +
+	"\bin_doubt\x18\x17 \x01(\bR\ainDoubt\x12$\n" +
+	"\ademoted\x18\x18 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\ademoted\x12\x17\n" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
 	"\x05_load\"\xee\x01\n" +
 	"\n" +

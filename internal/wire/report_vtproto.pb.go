@@ -32,6 +32,8 @@ func (m *Report) CloneVT() *Report {
 	r.Base = m.Base.CloneVT()
 	r.Index = m.Index.CloneVT()
 	r.WaitingDamaged = m.WaitingDamaged
+	r.InDoubt = m.InDoubt
+	r.Demoted = m.Demoted
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -248,6 +250,12 @@ func (this *Report) EqualVT(that *Report) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.InDoubt != that.InDoubt {
+		return false
+	}
+	if this.Demoted != that.Demoted {
+		return false
 	}
 	if p, q := this.Load, that.Load; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
@@ -468,6 +476,25 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Demoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Demoted))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Joined) > 0 {
 		var pksize2 int
@@ -964,6 +991,12 @@ func (m *Report) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.InDoubt {
+		n += 3
+	}
+	if m.Demoted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Demoted))
 	}
 	if m.Load != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Load))
@@ -1629,6 +1662,45 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Demoted", wireType)
+			}
+			m.Demoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Demoted |= api.NodeID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 30:
 			if wireType != 0 {

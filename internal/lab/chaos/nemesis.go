@@ -13,7 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
 // nemesis works in rounds. Each begins one to three faults, one after another,
@@ -126,7 +126,7 @@ func (n *nemesis) endRound(ctx context.Context) {
 		workload.Sleep(ctx, time.Duration(n.aim.IntN(400))*time.Millisecond)
 	}
 	n.undos = nil
-	n.doubts.demoted = n.doubts.demoted || time.Since(n.began) >= replica.DefaultAbsentAfter
+	n.doubts.demoted = n.doubts.demoted || time.Since(n.began) >= shard.DefaultAbsentAfter
 	n.Heal()
 	n.playOperator()
 	n.chores.Wait()

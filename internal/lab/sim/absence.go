@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
 // rebootBesideLost follows an act that has lost a machine for good. Once that has been absent for long,
 // any others may reboot in turn, and need no operator. If they reboot together, the operator may act only for a shard of which they are a majority.
 func (w *world) rebootBesideLost() bool {
-	w.sleep(cmp.Or(w.absentAfter, replica.DefaultAbsentAfter))
+	w.sleep(cmp.Or(w.absentAfter, shard.DefaultAbsentAfter))
 	w.rest()
 	w.stats.RebootsBesideLost++
 	together := w.chance(30)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
 // worldWithTables is a plain world at rest.
@@ -30,7 +30,7 @@ func TestALeaderThatHasJustStartedPromotesNoAbsentVoter(t *testing.T) {
 		first := w.truths[api.CatalogShard].leader().machine
 		others := w.othersThan(first)
 		others[0].crash(true)
-		w.sleep(replica.DefaultAbsentAfter + 2*time.Second)
+		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
 		w.onPromotion = func(shard api.ShardID, leader *machine) {
 			w.fail("%s promotes a voter of shard %d that is down", leader, shard)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func TestFiveReplicasWaitAfterAPowerCutForANodeThatIsMissing(t *testing.T) {
 		absent.crash(true)
 		absent.held++
 		if goneBefore {
-			w.sleep(replica.DefaultAbsentAfter + 5*time.Second)
+			w.sleep(shard.DefaultAbsentAfter + 5*time.Second)
 		}
 		for _, m := range w.machines {
 			m.crash(true)

@@ -78,7 +78,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	}
 	switch kind {
 	case api.Shard_CATALOG:
-		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter})
+		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node})
 	case api.Shard_BASE:
 		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes})
 	case api.Shard_INDEX:

@@ -132,7 +132,7 @@ func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
 	}
 	doublings := min(s.searches, 5)
 	budget := max(min(fanOut<<(2*doublings), nodeBudget/len(f.sought), clusterBudget/max(f.links.view().Size(), 1), searchBudget), fanOut)
-	f.spread(&wire.Detour{Kind: wire.Detour_SEARCH, Path: direct, Budget: uint32(budget), FromStore: f.links.self.GetStore(), Eras: f.links.view().Eras()})
+	f.spread(&wire.Detour{Kind: wire.Detour_SEARCH, Path: direct, Budget: uint32(budget), FromStore: f.links.self.GetStore()})
 	s.searches++
 	s.dueAt = now + min(firstPause<<doublings, longestPause)
 }
@@ -185,7 +185,7 @@ func (f *Finder) spread(d *wire.Detour) {
 
 func (f *Finder) passSearch(d *wire.Detour, to api.NodeID, budget int) {
 	path := slices.Insert(slices.Clone(d.Path), len(d.Path)-1, to)
-	f.links.pass(to, &wire.Detour{Kind: d.Kind, FromStore: d.FromStore, Eras: d.Eras, Path: path, Budget: uint32(budget)})
+	f.links.pass(to, &wire.Detour{Kind: d.Kind, FromStore: d.FromStore, Path: path, Budget: uint32(budget)})
 }
 
 // choose returns at most n nodes that are not on a path, and that this one may well reach.

@@ -51,7 +51,7 @@ type batch struct {
 // makeRoom spares the lane a fresh allocation for each large frame, which must be zeroed and often paged in.
 func (d *batch) makeRoom(size int) {
 	const headerBytes = 1 + binary.MaxVarintLen64
-	needed := len(d.frame) + headerBytes + size
+	needed := len(d.frame) + headerBytes + size + 2*headerBytes // The stamp follows.
 	if needed <= keepBatchBytes || needed <= cap(d.frame) {
 		return
 	}
@@ -145,7 +145,7 @@ func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 func (p *endpoint) flush() {
 	for _, d := range p.filled {
 		if d.node != 0 {
-			p.host.cfg.Network.Send(d.node, d.frame, d.patience)
+			d.frame = p.host.send(d.node, d.frame, d.patience)
 		}
 		d.reset()
 	}

@@ -84,7 +84,7 @@ func (h *Host) Receive(from api.NodeID, data []byte) error {
 	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
 		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
 	}
-	h.distribute(from, frame.Envelopes)
+	h.distribute(from, h.fence(from, &frame))
 	return nil
 }
 
@@ -142,7 +142,7 @@ func (h *Host) answerRounds(from api.NodeID, envelopes []*wire.Envelope) []*wire
 		}
 	}
 	if len(answers) > 0 {
-		h.cfg.Network.Send(from, answers, 0)
+		h.send(from, answers, 0)
 	}
 	return left
 }

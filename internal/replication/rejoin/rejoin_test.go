@@ -132,6 +132,7 @@ func (s *scenario) process(name string) *process {
 	if s.processes[name] == nil {
 		s.processes[name] = &process{name: name, term: 1, start: Start{Disk: Disk{Current: true}}, State: Resume(replica(name), nil), Facts: Facts{
 			Node: api.NodeID(replica(name)), Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
+			Lost: func(api.NodeID) bool { return false },
 			Down: func(node api.NodeID) bool { return strings.Contains(s.down, letter(api.ReplicaID(node))) },
 		}}
 	}

@@ -142,12 +142,16 @@ func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	current, holed := r.log.Hole()
 	fillsHole := holed && current == hole && r.meta.Damaged
 	isTail := !holed && r.rejoin.Phase() == rejoin.Recovering && r.lastEntry() == rejoin.Position{Term: m.Anchor.GetTerm(), Index: m.First - 1} && hole.Anchor < m.First
-	if !fillsHole && !isTail {
+	if !fillsHole && !isTail && m.Lender == 0 {
 		return
 	}
 	lent := make([]*raftpb.Entry, len(m.Entries))
 	for i, e := range m.Entries {
 		lent[i] = &raftpb.Entry{Index: new(m.First + uint64(i)), Term: new(uint64(e.Term)), Type: raftpb.EntryType(e.Type).Enum(), Data: slices.Clone(e.Data)}
+	}
+	if m.Lender != 0 {
+		r.receiveLent(m, lent)
+		return
 	}
 	if isTail {
 		r.takeTail(lent)
@@ -164,7 +168,7 @@ func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	}
 }
 
-// takeTail is safe as a message from these entries' leader would be. It replaces nothing, and nobody is told.
+// takeTail is safe as a message from these entries' leader would be. They come from a log that is more up to date, and nobody is told.
 func (r *replica) takeTail(lent []*raftpb.Entry) {
 	r.log.Append(lent)
 	if term, _, commit := r.log.HardState(); term < lent[len(lent)-1].GetTerm() {
@@ -174,7 +178,7 @@ func (r *replica) takeTail(lent []*raftpb.Entry) {
 }
 
 func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
-	answer := &wire.Mend{First: query.First, Last: query.Last, Anchor: query.Anchor}
+	answer := &wire.Mend{First: query.First, Last: query.Last, Anchor: query.Anchor, Lender: query.Lender}
 	for _, e := range r.log.Lend(hole, mendBytes) {
 		answer.Entries = append(answer.Entries, &wire.RaftEntry{Term: api.Term(e.GetTerm()), Type: uint32(e.GetType()), Data: e.Data})
 	}
@@ -184,7 +188,7 @@ func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
 }
 
 func (r *replica) restartMended() {
-	r.logger.Info("this replica has fetched entries that a damaged log had lost, or alone held")
+	r.logger.Info("this replica has fetched entries that its log had lost, or that only a damaged replica or one without a vote held")
 	r.restoreCommit()
 	if former := r.meta.FormerEnd; former != nil && !endsBefore(r.knownEnd(), former) {
 		r.markWhole()

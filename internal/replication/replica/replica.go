@@ -118,6 +118,9 @@ func (r *replica) close() {
 	r.endTerm()
 	r.dismissAll()
 	r.incoming.Abandon()
+	if r.lender != nil {
+		r.lender.Close()
+	}
 	r.hasher.End()
 	r.space.Close()
 }
@@ -152,7 +155,9 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 			r.confirmed(from, body.ReadIndex)
 		}
 	case *wire.Envelope_SnapshotChunk:
-		if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
+		if body.SnapshotChunk.Term == 0 {
+			r.receiveLentChunk(from, body.SnapshotChunk)
+		} else if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
 			r.receiveChunk(from, body.SnapshotChunk)
 		}
 	case *wire.Envelope_Checksum:
@@ -161,10 +166,13 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 		if r.term != nil {
 			r.term.snapshots.Acked(body.SnapshotAck)
 		}
+		if r.lender != nil {
+			r.lender.Acked(body.SnapshotAck)
+		}
 	case *wire.Envelope_RejoinQuery:
 		r.answerRejoin(from, body.RejoinQuery)
 	case *wire.Envelope_RejoinAnswer:
-		if body.RejoinAnswer.To == r.id {
+		if body.RejoinAnswer.To == r.id && !r.leftBehind(body.RejoinAnswer) {
 			r.rejoinAnswered(from, body.RejoinAnswer)
 		}
 	case *wire.Envelope_CrashVector:

@@ -69,17 +69,24 @@ func (t *term) SnapshotTooSlow(follower api.ReplicaID) {
 }
 
 func (r *replica) receiveChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
-	ack := func(ack *wire.SnapshotAck) {
-		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
-	}
 	// Raft decides whether the snapshot is still of use. If so, the second flush installs it.
-	r.incoming.Receive(chunk, ack, func(position []byte) {
-		applied := &wire.Applied{}
-		wire.MustDecode(applied, position)
+	r.takeChunk(from, chunk, func(applied *wire.Applied) {
 		r.sender, r.senderNode = chunk.From, from
 		r.flush()
 		r.step(snapshotArrived(chunk.From, chunk.Term, r.describe(applied)))
 		r.flush()
+	})
+}
+
+// takeChunk calls whole once the last one is written.
+func (r *replica) takeChunk(from api.NodeID, chunk *wire.SnapshotChunk, whole func(*wire.Applied)) {
+	ack := func(ack *wire.SnapshotAck) {
+		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
+	}
+	r.incoming.Receive(chunk, ack, func(position []byte) {
+		applied := &wire.Applied{}
+		wire.MustDecode(applied, position)
+		whole(applied)
 	})
 }
 

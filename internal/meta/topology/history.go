@@ -1,0 +1,146 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// MaxEras is how many eras a catalog remembers.
+const MaxEras = 64
+
+// givenUpBits is where a version counts the catalog's replicas that had been given up, as a term does.
+const givenUpBits = 32
+
+// History says where a copy of the catalog comes from. A version alone does not, since a
+// catalog that has lost its latest changes goes on from an earlier version, in a new era.
+type History struct {
+	// Eras are the latest that the catalog has begun, oldest first.
+	Eras    []*api.Era
+	Version uint64
+}
+
+// History returns the view's.
+func (v *View) History() History {
+	return History{v.shards[api.CatalogShard].GetEras(), v.Version}
+}
+
+// Era returns the id of the present era.
+func (h History) Era() uint64 {
+	if len(h.Eras) == 0 {
+		return 0
+	}
+	return h.Eras[len(h.Eras)-1].Id
+}
+
+// next returns the era that followed another, or nil.
+func (h History) next(era uint64) *api.Era {
+	if at := slices.IndexFunc(h.Eras, func(e *api.Era) bool { return e.Parent == era }); at >= 0 {
+		return h.Eras[at]
+	}
+	return nil
+}
+
+// Has reports whether the catalog was once at a version of an era, or is now. It has to take on trust what is older than all that it remembers.
+func (h History) Has(era, version uint64) bool {
+	if era == h.Era() {
+		return version <= h.Version
+	}
+	if next := h.next(era); next != nil {
+		return version <= next.After
+	}
+	return len(h.Eras) == MaxEras && version <= h.Eras[0].After
+}
+
+// Skipped reports whether this history has passed over a version, so that only a lost branch can have had it.
+func (h History) Skipped(version uint64) bool {
+	return slices.ContainsFunc(h.Eras, func(e *api.Era) bool { return e.After < version && version < e.First })
+}
+
+// Order is how one history stands to another.
+type Order int
+
+// Ahead also holds for a history that has outranked the other: an operator has accepted the loss of what only the other has.
+// Two that have forked cannot be merged, and each may have acknowledged writes.
+const (
+	Same Order = iota
+	Ahead
+	Behind
+	Forked
+)
+
+// Compare returns how this history stands to another.
+func (h History) Compare(other History) Order {
+	ahead, behind := h.Has(other.Era(), other.Version), other.Has(h.Era(), h.Version)
+	if !ahead && !behind {
+		mine, theirs := h.part(other)
+		ahead, behind = mine.outranks(theirs), theirs.outranks(mine)
+	}
+	switch {
+	case ahead && behind:
+		return Same
+	case ahead:
+		return Ahead
+	case behind:
+		return Behind
+	}
+	return Forked
+}
+
+// YieldsTo decides between two sides of a partition that were each given up on the other. The side that gave up more replicas yields.
+// Decided is false for any other fork, where eras do not tell the cluster from the stray disk.
+func (h History) YieldsTo(other History) (yields, decided bool) {
+	mine, theirs := h.part(other)
+	if !mine.gaveUp || !theirs.gaveUp {
+		return false, false
+	}
+	return cmp.Or(cmp.Compare(mine.next.GetFirst()>>givenUpBits, theirs.next.GetFirst()>>givenUpBits), cmp.Compare(mine.next.GetId(), theirs.next.GetId())) > 0, true
+}
+
+// branch is what a history has done since the last era that it shares with another.
+type branch struct {
+	// next is the era that it began then, or nil, and reached its last version before that.
+	next    *api.Era
+	reached uint64
+	// gaveUp says that it has given up replicas since.
+	gaveUp bool
+}
+
+// part returns the branches of two histories. They are empty if the two parted longer ago than either remembers.
+func (h History) part(other History) (mine, theirs branch) {
+	shared := h.Era()
+	for at := len(h.Eras) - 1; shared != other.Era() && other.next(shared) == nil; at-- {
+		if at < 0 {
+			return branch{}, branch{}
+		}
+		shared = h.Eras[at].Parent
+	}
+	return h.branchFrom(shared), other.branchFrom(shared)
+}
+
+func (h History) branchFrom(era uint64) branch {
+	next := h.next(era)
+	if next == nil {
+		return branch{reached: h.Version}
+	}
+	return branch{next, next.After, h.Version>>givenUpBits > next.After>>givenUpBits}
+}
+
+// outranks reports whether a give-up began this branch, and the other has only what that lost.
+func (b branch) outranks(other branch) bool {
+	return b.next.GetFirst()>>givenUpBits > b.reached>>givenUpBits && !other.gaveUp && b.reached <= other.reached
+}
+
+// Holders returns the nodes that have a replica which has not been given up.
+func (v *View) Holders() map[api.NodeID]bool {
+	holders := map[api.NodeID]bool{}
+	for _, s := range v.shards {
+		for _, m := range s.Members {
+			if !m.GivenUp && !v.nodes[m.Node].GetGivenUp() {
+				holders[m.Node] = true
+			}
+		}
+	}
+	return holders
+}

@@ -1,0 +1,44 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A replica from a lost branch of history has terms, entries and give-ups that could pass for this branch's. So every frame names the era
+// and the version of its sender's catalog, and one from outside this node's history carries only what the agents need to compare theirs.
+// As a rule this node is merely behind, and catches up within a round trip.
+
+// send stamps a frame and sends it. It returns the buffer, which may have grown.
+func (h *Host) send(to api.NodeID, frame []byte, patience time.Duration) []byte {
+	history := h.View().History()
+	if era := history.Era(); era != 0 {
+		frame = protowire.AppendFixed64(protowire.AppendTag(frame, 2, protowire.Fixed64Type), era)
+	}
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, 3, protowire.VarintType), history.Version)
+	h.cfg.Network.Send(to, frame, patience)
+	return frame
+}
+
+// fence returns the envelopes of a peer's frame that may be heeded.
+func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
+	if heeded := h.standing.Load().Heeded; heeded != nil && !heeded[from] {
+		return nil
+	}
+	if history := h.View().History(); frame.Era == history.Era() || history.Has(frame.Era, frame.Version) {
+		return frame.Envelopes
+	}
+	if h.control.lane.Backlog() <= maxBacklog {
+		h.Met(from)
+	}
+	// A catalog answers only those who are of its history.
+	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
+		request := e.GetRequest().GetCatalog()
+		return e.ToShard != 0 || request.GetHistory() == nil && request.GetNews() == nil && e.GetReply().GetCatalog() == nil
+	})
+}

@@ -1,0 +1,176 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A majority of old copies may have forgotten more than entries: that it promoted other replicas, or handed the shard
+// on altogether. No voter that it knows of need remember that, be it one of one. But the catalog made every member, so
+// a replica that is in such doubt goes on only by the latest catalog, and only once every member there has answered.
+
+// inDoubt reports whether most voters of the newest group known may be old copies, or are no longer there to say.
+func (s *State) inDoubt(f Facts) bool {
+	if s.phase != Recovering {
+		return s.phase == CatchingUp && s.recovery.doubted
+	}
+	voters, dropped, doubtful := s.NewestGroup(f).Voting(), s.droppedVoters(f), 0
+	for _, v := range voters {
+		if s.mayBeOld(v.Replica, f) || s.IsGivenUp(v.Replica) || contains(dropped, v.Replica) {
+			doubtful++
+		}
+	}
+	return doubtful > len(voters)/2
+}
+
+// LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it knows that its plan is the latest.
+func (s *State) LacksOnlyPlan(f Facts) bool { return s.hasAnswers(f) && s.inDoubt(f) }
+
+// mayBeOld reports whether a replica's disk may have forgotten something that no log makes up for. It has not once some log reaches its recovery target.
+func (s *State) mayBeOld(replica api.ReplicaID, f Facts) bool {
+	disk := s.recovery.Disk
+	if a := s.recovery.answers[replica]; a != nil {
+		disk = Disk{Current: a.Current, Target: a.Target}
+	} else if replica != s.self {
+		return false
+	}
+	return !disk.Current && (disk.Target == nil || later(f.Last, s.target()).Before(positionOf(disk.Target)))
+}
+
+func positionOf(end *wire.LogEnd) Position { return Position{end.GetTerm(), end.GetIndex()} }
+
+// mayHaveForgottenPromotion reports whether a demoted voter must be asked after all. A majority that may all be
+// old copies may have promoted it again, or have been given up in its presence, and only it would remember.
+func (s *State) mayHaveForgottenPromotion(f Facts) bool {
+	group, doubtful := s.NewestGroup(f), 0
+	if group.GetDemoted() == 0 || s.recovery == nil {
+		return false
+	}
+	for _, v := range group.Voting() {
+		if s.mayBeOld(v.Replica, f) {
+			doubtful++
+		}
+	}
+	return doubtful > len(group.Voting())/2
+}
+
+// maybePromoted returns the members that a majority in doubt may have promoted, and forgotten. That cannot be one which the log has removed.
+func (s *State) maybePromoted(f Facts) []*api.Member {
+	if !s.inDoubt(f) {
+		return nil
+	}
+	group := s.NewestGroup(f)
+	return slices.DeleteFunc(slices.Clone(f.Plan.GetMembers()), func(m *api.Member) bool {
+		return contains(group.Voters, m.Replica) || (m.Leaving || m.Recalled) && slices.Contains(group.Former, m.Replica)
+	})
+}
+
+// droppedVoters returns the other voters that the catalog has dropped, although no log that has been heard of removes them.
+func (s *State) droppedVoters(f Facts) []*api.Member {
+	group := s.NewestGroup(f)
+	return slices.DeleteFunc(slices.Clone(group.Voting()), func(v *api.Member) bool {
+		for _, c := range s.recovery.changes {
+			if slices.Contains(c.Removed, v.Replica) {
+				return true
+			}
+		}
+		return v.Replica == s.self || !dropped(f.Plan, v, group.PlacementVersion)
+	})
+}
+
+// Deleted returns the voters that the caller must give up. Every copy of their removal has been set back, their nodes
+// have deleted them, and the rest are no majority. That takes no operator, since nothing is left to wait for.
+func (s *State) Deleted(f Facts) []*api.Member {
+	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged {
+		return nil
+	}
+	voters := s.NewestGroup(f).Voting()
+	deleted := slices.DeleteFunc(s.droppedVoters(f), func(v *api.Member) bool {
+		a := s.recovery.answers[v.Replica]
+		return s.IsGivenUp(v.Replica) || a != nil && !a.Absent
+	})
+	if left := len(voters) - s.givenUpAmong(voters); left-len(deleted) > left/2 || !contains(voters, s.self) {
+		return nil
+	}
+	return deleted
+}
+
+// LostBy returns the members that a plan gives up. If that leaves no majority, a survivor that has missed a move may never learn
+// that one of its voters was removed, and would ask for its vote for ever. So the voters that the plan has dropped go too.
+func (s *State) LostBy(plan *api.Shard, group *wire.Group) (lost []*api.Member) {
+	established := 0
+	for _, m := range plan.GetMembers() {
+		if m.GivenUp {
+			lost = append(lost, m)
+		}
+		if m.GivenUp || !slices.Contains(plan.Joining, m.Replica) {
+			established++
+		}
+	}
+	if len(lost) == 0 || 2*len(lost) < established || !contains(plan.Members, s.self) {
+		return lost
+	}
+	for _, v := range group.Voters {
+		if dropped(plan, v, group.PlacementVersion) {
+			lost = append(lost, v)
+		}
+	}
+	return lost
+}
+
+// mustFetch reports whether a replica that is no voter may alone have committed entries. One that has just been removed voted
+// until then, so one old disk is enough for that. With a learner it takes a majority of old copies, or half of the voters given up.
+func (s *State) mustFetch(a *wire.RejoinAnswer, f Facts) bool {
+	group := s.NewestGroup(f)
+	voters := group.Voting()
+	if a.GetUnled() == nil || s.phase != Recovering || !contains(voters, s.self) || !later(f.Last, s.target()).Before(positionOf(a.Unled)) {
+		return false
+	}
+	return a.From == group.Removed.GetReplica() || s.inDoubt(f) || 2*s.givenUpAmong(voters) >= len(voters)
+}
+
+// ToFetchFrom returns the replica whose entries this one must fetch before it goes on, or 0. It
+// names none while a voter that is up has yet to answer, since that one may have them too.
+func (s *State) ToFetchFrom(f Facts) (lender api.ReplicaID) {
+	if s.phase != Recovering {
+		return 0
+	}
+	for _, m := range s.unanswered(f) {
+		switch a := s.recovery.answers[m.Replica]; {
+		case s.mustFetch(a, f):
+			lender = m.Replica
+		case !f.Down(m.Node) && !s.Discounts(m.Replica):
+			return 0
+		}
+	}
+	return lender
+}
+
+// Asked notes a question whose vector has been merged. The asker does not go on without this disk.
+func (s *State) Asked(from api.ReplicaID) {
+	if i := s.vector.of(from); i != nil && s.recovery != nil {
+		s.recovery.known = s.recovery.known.with(i)
+	}
+}
+
+// MissedRestart reports whether this disk may be a copy from a history that its shard has abandoned, and is not needed.
+// That is so if most voters have rebooted since it was written, and all the others are current and whole. They may have been
+// restored to before it, and have used its terms again.
+func (s *State) MissedRestart(f Facts) bool {
+	if s.phase != Recovering || s.recovery.Current || s.recovery.Target != nil || len(s.unanswered(f)) > 0 {
+		return false
+	}
+	voters, renewed := s.NewestGroup(f).Voting(), 0
+	for _, v := range voters {
+		switch a := s.recovery.answers[v.Replica]; {
+		case a == nil:
+		case !a.Current || a.Damaged:
+			return false
+		case compare(s.vector.of(v.Replica), s.recovery.known.of(v.Replica)) != 0:
+			renewed++
+		}
+	}
+	return renewed > len(voters)/2
+}

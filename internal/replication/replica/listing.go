@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A node makes and removes replicas only by a view that is on its disk. So the view that it shows after a restart accounts for
+// all that it holds, and no replica comes back empty, to answer a recovering one as if it had never held anything.
+//
+// The catalog drops a member once the others have its data. But they may have been set back since, so its word alone deletes
+// nothing that may be the last copy. The replica goes on, unlisted, until a member shows a group without it.
+
+// Follow makes the set agree with a view that has been saved.
+func (s *Set) Follow(saved *topology.View) {
+	s.saved = saved
+	for _, r := range slices.Clone(s.replicas) {
+		plan := saved.Shard(r.shard)
+		switch r.unlisted = false; {
+		case membership.Find(plan.GetMembers(), r.id) != nil:
+		case saved.Version <= r.meta.BornVersion: // Damage has taken the newer view that created it.
+		case r.applied.Group.Index > 0 && saved.History().Skipped(r.meta.BornVersion):
+			s.shelve(r)
+		case plan == nil || r.dispensable():
+			s.remove(r)
+		default:
+			r.unlisted = true
+		}
+	}
+	s.fill()
+}
+
+// dispensable reports whether a replica holds nothing, has been written off, or knows for itself that it is no member.
+func (r *replica) dispensable() bool {
+	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp || r.normal() && !lists(r.applied.Group, r.id)
+}
+
+func lists(g *wire.Group, id api.ReplicaID) bool {
+	return membership.Find(g.GetVoters(), id) != nil || membership.Find(g.GetLearners(), id) != nil
+}
+
+// shelve keeps a replica that only a lost branch of the catalog made. It may be the only copy of some writes, and must take no part in its shard.
+func (s *Set) shelve(r *replica) {
+	r.logger.Error("the catalog has lost the change that made this replica, so it is closed, and kept on disk")
+	r.save()
+	s.takeOut(r)
+	s.shelved = append(s.shelved, r)
+}
+
+// tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.
+func (r *replica) tickUnlisted(now time.Duration) {
+	if r.dispensable() {
+		r.removeSoon()
+	} else if r.normal() && now >= r.askAt {
+		r.askAt = now + askInterval
+		for _, m := range r.plan().GetMembers() {
+			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: &wire.RejoinQuery{From: r.id, To: m.Replica, Vector: r.rejoin.Vector()}}})
+		}
+	}
+}
+
+// leftBehind removes an unlisted replica if an answer shows that the shard has gone on from it.
+func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
+	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && !lists(a.Group, r.id)
+	if left {
+		r.removeSoon()
+	}
+	return left
+}
+
+func (r *replica) removeSoon() {
+	r.after(0, func() {
+		if r.unlisted {
+			r.set.remove(r)
+			r.set.fill() // A new replica of the shard may have waited for this one to go.
+		}
+	})
+}
+
+// fill creates the replicas that the saved view lists, and that the node's view has not dropped since.
+func (s *Set) fill() {
+	for _, sh := range s.saved.Shards() {
+		for _, m := range sh.Members {
+			if m.Node == s.Self && s.Owns(sh.Id) && s.byShard[sh.Id] == nil && membership.Find(s.View().Shard(sh.Id).GetMembers(), m.Replica) != nil {
+				s.create(sh, m, s.saved.Version)
+			}
+		}
+	}
+	s.HeedGiveUps()
+}
+
+func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
+	log := s.Logs.Create(uint64(m.Replica))
+	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
+	if membership.Find(sh.Founders, m.Replica) != nil {
+		// Founders start after entry 1, so whoever joins later needs a snapshot
+		// and learns the group from it.
+		meta.Founders = membership.Founding(sh)
+		log.Reset(1, 1)
+		log.SetHardState(1, 0, 1)
+	}
+	switch {
+	case s.neverHeld(sh, m):
+		meta.NormalIn = s.Incarnation
+	case s.LogsMissing:
+		meta.Damaged = true
+		s.mustBeRepairable(sh.Id)
+	}
+	log.SetMeta(wire.Encode(meta))
+	s.add(log, meta)
+	if r := s.byShard[sh.Id]; r.normal() {
+		// A new table need not wait. Only the node's last run can have made this replica before, promised, and died before a sync.
+		r.withPromise(func(p *lease.Promise) {
+			*p = lease.Promise{}
+			p.Presume(0)
+		})
+	}
+}
+
+// neverHeld reports whether a replica that the log lacks cannot have lived before, here or on a copy of this disk.
+// If it was assigned to this incarnation, any other must recover it, and thereby fences this one.
+func (s *Set) neverHeld(sh *api.Shard, m *api.Member) bool {
+	switch m.Incarnation {
+	case s.Run:
+		return true
+	case s.Incarnation:
+		// The view that a run starts with may be older than the log, and list a replica that has come and gone.
+		return s.saved.Version >= s.SavedView
+	default:
+		// The first catalog names runs that were still blank, and may have ended since.
+		return s.FirstRun && sh.Id == api.CatalogShard && membership.Find(sh.Founders, m.Replica) != nil
+	}
+}

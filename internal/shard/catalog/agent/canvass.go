@@ -1,0 +1,189 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A node's view may be an old copy, as the rest of its disk may be. So a shard most of whose voters may be old copies goes on
+// only once the catalog's leader has confirmed the view. The catalog's own replicas have no leader to ask, so their agents canvass the nodes.
+//
+// Every listed node must show the same copy, unless it is drained and empty: one that was away or given up may have returned since, and
+// taken writes. Only an operator's word stands in for that. The rest get a moment to speak, since one that joined later is not even listed.
+// A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
+// cannot win some of them over to its history while the others leave it.
+
+const (
+	// listenTime lets a node that is running find one that has just started. It is that of package bootstrap.
+	listenTime  = 2 * time.Second
+	askInterval = 100 * time.Millisecond
+	// A binding round that some node has not answered in this time is called off.
+	bindWithin = 2 * time.Second
+	// boundFor outlasts an election. It ends at all because the catalog may fail again before it has begun its era.
+	boundFor = 10 * time.Second
+)
+
+type standing struct {
+	began time.Duration
+	// A confirmation counts only if no doubt has arisen since it was asked for.
+	confirmed, confirming bool
+	doubts                int
+	confirmAt             time.Duration
+	// excused holds the nodes that an operator has given up since the last confirmation.
+	excused map[api.NodeID]bool
+	// canvass is nil unless this node's replica of the catalog is in doubt.
+	canvass *canvass
+	// heeded is nil unless the node is bound.
+	heeded     map[api.NodeID]bool
+	boundUntil time.Duration
+}
+
+// canvass is one round of asking the nodes whether they have a version.
+type canvass struct {
+	id, version    uint64
+	beganAt, askAt time.Duration
+	// binds is empty in a round that is not binding.
+	binds    []api.NodeID
+	answered map[api.NodeID]bool
+}
+
+func (a *agent) tickStanding() {
+	if a.heeded != nil && a.env.Now() >= a.boundUntil {
+		a.heeded = nil
+	}
+	reports, _ := a.env.Reports()
+	switch inDoubt := slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.InDoubt }); {
+	case !inDoubt:
+		a.canvass = nil
+	case a.canvass == nil:
+		a.doubt()
+		a.beginRound(nil)
+		fallthrough
+	case !a.confirmed:
+		a.askNodes()
+	}
+	a.confirm()
+	a.publish()
+}
+
+func (a *agent) doubt() {
+	a.confirmed = false
+	a.doubts++
+}
+
+func (a *agent) confirm() {
+	if a.confirmed || a.confirming || a.env.Now() < a.confirmAt {
+		return
+	}
+	a.confirming, a.confirmAt = true, a.env.Now()+askInterval
+	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: a.env.View().Version}}
+	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}}, beatTimeout, func(reply *wire.Reply) {
+		a.confirming = false
+		delta := reply.GetCatalog().GetDelta()
+		if delta == nil {
+			return
+		}
+		if a.learn(delta); doubts == a.doubts && a.env.View().Version >= delta.Version && !a.env.View().History().Skipped(delta.Version) {
+			a.confirmed, a.heeded = true, nil
+			clear(a.excused)
+			a.publish()
+		}
+	})
+}
+
+func (a *agent) beginRound(binds []api.NodeID) {
+	a.canvass = &canvass{
+		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(),
+		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: true},
+	}
+}
+
+func (a *agent) askNodes() {
+	switch c, now := a.canvass, a.env.Now(); {
+	case c.version != a.env.View().Version, c.binds != nil && (a.outnumbered || now-c.beganAt >= bindWithin && len(a.unheard()) > 0):
+		a.beginRound(nil)
+	case c.binds == nil && len(a.unheard()) == 0 && now-a.began >= listenTime && !a.outnumbered:
+		a.beginRound(slices.Sorted(maps.Keys(c.answered)))
+		a.bind(a.canvass.binds)
+	}
+	c := a.canvass
+	if a.env.Now() < c.askAt {
+		return
+	}
+	c.askAt = a.env.Now() + askInterval
+	for _, n := range a.env.View().Nodes() {
+		if !c.answered[n.Id] && (c.binds == nil || slices.Contains(c.binds, n.Id)) {
+			a.tellHistory(n.Id, &wire.History{Asks: c.id, Binds: c.binds})
+		}
+	}
+}
+
+// unheard returns the nodes for which the present round waits.
+func (a *agent) unheard() (nodes []api.NodeID) {
+	c, view := a.canvass, a.env.View()
+	if c.binds != nil {
+		return slices.DeleteFunc(slices.Clone(c.binds), func(node api.NodeID) bool { return c.answered[node] })
+	}
+	holders := view.Holders()
+	for _, n := range view.Nodes() {
+		if awaited := holders[n.Id] || n.State == api.Node_ACTIVE || n.State == api.Node_AWAY; awaited && !c.answered[n.Id] && !a.excused[n.Id] {
+			nodes = append(nodes, n.Id)
+		}
+	}
+	return nodes
+}
+
+// hearCanvass takes a question or an answer from a node that has the same copy.
+func (a *agent) hearCanvass(from api.NodeID, told *wire.History) {
+	if c := a.canvass; c != nil && told.Answers == c.id {
+		c.answered[from] = true
+	}
+	if len(told.Binds) > 0 {
+		a.bind(told.Binds)
+	}
+	if told.Asks != 0 {
+		a.tellHistory(from, &wire.History{Answers: told.Asks})
+	}
+}
+
+func (a *agent) bind(nodes []api.NodeID) {
+	heeded := map[api.NodeID]bool{}
+	maps.Copy(heeded, a.heeded) // Each replica of the catalog has a canvass of its own.
+	for _, node := range nodes {
+		heeded[node] = true
+	}
+	a.heeded, a.boundUntil = heeded, a.env.Now()+boundFor
+	a.doubt()
+	a.publish()
+}
+
+// unbind follows a new view. Either the era has begun, or some node that is heeded had a later copy, and the canvass begins again.
+func (a *agent) unbind() {
+	a.heeded = nil
+	a.publish()
+}
+
+// Excuse also ends an earlier confirmation, since the replicas that are left may have fallen behind since.
+func (a *agent) Excuse(nodes []api.NodeID) {
+	for _, node := range nodes {
+		a.excused[node] = true
+	}
+	a.doubt()
+	a.publish()
+}
+
+func (a *agent) publish() {
+	s := &shard.Standing{Confirmed: a.confirmed, Heeded: a.heeded}
+	if c := a.canvass; c != nil && a.confirmed {
+		s.Canvassed = true
+	} else if c != nil && c.version == a.env.View().Version {
+		s.Unheard = a.unheard()
+		s.Canvassed = c.binds != nil && len(s.Unheard) == 0
+	}
+	a.env.SetStanding(s)
+}

@@ -72,8 +72,7 @@ func (c *contest) signUp(by *client, email, side int) {
 		}
 		c.ifExists(by, email, side, func(losses int) {
 			c.ifExists(by, email, 1-side, func(int) {
-				// A rebuild fails if the loss itself has brought back an email that was passed on. Nothing is unique after that.
-				if c.losses == losses && c.index().GetState() != api.Index_FAILED {
+				if c.losses == losses {
 					c.fail("after a loss, two accounts have %v", contested(email))
 				}
 			})

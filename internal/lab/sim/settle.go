@@ -22,6 +22,7 @@ func (w *world) settle(when string) bool {
 		}
 		if w.now > deadline-settleTimeout+patience {
 			problem = cmp.Or(w.playOperator(reports), problem)
+			w.mendDuplicates()
 		}
 		if w.now > deadline {
 			w.fail("the cluster does not settle %s: %s", when, problem)

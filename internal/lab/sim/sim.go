@@ -144,6 +144,8 @@ type world struct {
 	losingPushes bool
 	// losses counts the instants at which a disaster may have lost writes. Answers from either side of one are not compared.
 	losses int
+	// mending counts the operator's deletes of duplicates that are under way.
+	mending int
 	// spared, unless 0, is a shard that must lose nothing in a disaster.
 	spared api.ShardID
 

@@ -21,7 +21,7 @@ import (
 //
 // An unindexable record is logged with the cursor, so no later leader forgets it. The scan
 // goes on, to list the others, but never tells the destinations that it is done. So the
-// index cannot become ready, whenever the catalog hears of the record and fails the build.
+// index cannot become ready, whenever the catalog hears of the record and fails the build, or waits for it to be mended.
 
 const (
 	// A chunk is read in slices of this many records, since a thread that keeps its CPU for long makes others wait.

@@ -41,6 +41,8 @@ type leader struct {
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
+	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
+	rescanAt time.Duration
 
 	// Scratch, so that a write allocates little.
 	command  []byte
@@ -100,6 +102,7 @@ func (l *leader) Tick() {
 	l.fullDisk = l.term.FullDisk()
 	l.followCatalog()
 	l.startScans()
+	l.rescanIfMended(now)
 	l.trimLog(now)
 	l.expireIdempotencyRecords(now)
 }

@@ -35,6 +35,7 @@
 //	trim.go      dropping the changes that every index has
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it
+//	rescan.go    scanning again once unindexable records are mended
 //	sample.go    finding the values that a new index should spread
 //	verify.go    what an index should hold, and repairing it
 package base

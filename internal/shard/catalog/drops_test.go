@@ -144,11 +144,37 @@ func TestADropWaitsForTheBuildThatARebuildReplaced(t *testing.T) {
 	w.settlesAt("")
 }
 
-// Its failure would let records gain values that the old build denies.
-func TestAUniqueRebuildFailsOnlyOnceTheOldBuildIsGone(t *testing.T) {
+// Its failure would let records gain values that the old build denies, and afterwards values that others have.
+func TestAUniqueRebuildNeverFails(t *testing.T) {
 	w := worldWithIndex(t, true)
-	w.rebuildBehind(func(r *wire.IndexReport) { r.Covered, r.Duplicates = false, []*api.Duplicate{{}} })
+	shared := func(r *wire.IndexReport) { r.Covered, r.Duplicates = false, []*api.Duplicate{{Match: []byte("v")}} }
+	w.rebuildBehind(shared)
 	w.settlesAt("DROPPING BUILDING")
+
+	for _, obstacle := range []func(*wire.Report){
+		func(r *wire.Report) {
+			if r.Index != nil {
+				shared(r.Index)
+			}
+		},
+		func(r *wire.Report) {
+			if r.Index != nil {
+				r.Index.Covered = false
+			} else if r.Base != nil {
+				r.Base.Scans = []*wire.ScanReport{{Build: 2, Done: true, Unindexable: []*api.Unindexable{{Reason: "a list"}}}}
+			}
+		},
+	} {
+		w.tamper = func(_ *api.Shard, r *wire.Report) { obstacle(r) }
+		w.run(5 * time.Second)
+		w.settlesAt("BUILDING")
+		w.hasProblem("refuses queries and new values")
+	}
+	w.release()
+	w.settlesAt("READY")
+	if x := w.orders().Indexes[0]; len(x.Duplicates)+len(x.Unindexable) > 0 {
+		t.Errorf("the ready index is %v", x)
+	}
 }
 
 func TestARevocationNamesTheNodesThatMayStillAcceptTheKey(t *testing.T) {

@@ -292,3 +292,50 @@ func TestAMarkFromALostTermIsNoticed(t *testing.T) {
 		})
 	}
 }
+
+func TestAUniqueRebuildWaitsForAnEmailThatHasComeBackToBeMended(t *testing.T) {
+	s, x := annSignedUp(t)
+	restore := s.home("ann").BackUp()
+	s.signUp("ann", "b@x").succeeds()
+	s.signUp("bob", "a@x").succeeds()
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	s.RunUntil(func() bool { return len(x.shard().Report().Index.GetDuplicates()) == 1 })
+	s.Run(time.Minute)
+	s.signUp("cat", "a@x").gets(api.Error_INDEX_NOT_READY)
+
+	s.put("ann", `"name":"Ann"`).succeeds()
+	x.finish().lookUp("a@x").shows("bob")
+	s.expect(len(x.shard().Report().Index.Duplicates) == 0, "the duplicate is still listed")
+	s.signUp("cat", "a@x").gets(api.Error_DUPLICATE)
+}
+
+func TestAUniqueRebuildWaitsForUnindexableRecordsThatHaveComeBackToBeMended(t *testing.T) {
+	s := begin(t)
+	ids := s.neighbours("ann", api.MaxListed+1)
+	setAll := func(ids []string, fields string) {
+		for _, id := range ids {
+			s.put(id, "%s", fields).succeeds()
+		}
+	}
+	s.signUp("ann", "a@x").succeeds()
+	setAll(ids, `"email":["a list"]`)
+	restore := s.home("ann").BackUp()
+	setAll(ids, `"name":"none"`)
+	x := s.ready(unique("email"))
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+
+	for _, want := range []int{api.MaxListed, 1} {
+		s.Run(10 * time.Second)
+		listed := s.home("ann").Report().Base.Scans[0].Unindexable
+		s.expect(len(listed) == want && !x.covered(), "%d are listed, want %d", len(listed), want)
+		s.signUp("cat", "a@x").gets(api.Error_INDEX_NOT_READY)
+		for _, u := range listed {
+			s.write("ann", &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: u.Key}).succeeds()
+		}
+	}
+	x.finish().lookUp("a@x").shows("ann")
+}

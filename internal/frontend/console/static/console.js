@@ -184,7 +184,7 @@ function indexName(x) {
     `${x.unique ? 'unique on' : 'by'} ${x.partition.join(', ')}`, x.sort.length && `, sorted by ${x.sort.join(', ')}`, where && `, where ${where}`));
 }
 
-// offenders lists the records that made a build fail.
+// offenders lists the records that made a build fail, or that it waits to see mended.
 function offenders(x) {
   return [
     ...(x.unindexable ?? []).map(u => `${pairs(u.key)}: ${u.reason}`),
@@ -196,6 +196,7 @@ function indexState(x) {
   const state = (tone, label, note, ...more) => el('div', {}, el('span', { className: `pill ${tone}` }, label), el('small', {}, note), more);
   if (x.state === 'failed') return state('bad', 'failed', x.failure, ...offenders(x));
   if (x.state === 'dropping') return state('warn', 'dropping', 'waits for its shards');
+  if (offenders(x).length) return state('bad', 'building', 'waits for these records to be mended', ...offenders(x));
   if (x.state === 'building') {
     return state('blue', x.paused ? 'paused' : 'building', `${Math.floor(100 * x.progress)}% of ${short(x.rows_total)}`, el('progress', { value: x.progress }));
   }

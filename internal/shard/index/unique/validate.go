@@ -3,6 +3,7 @@ package unique
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
@@ -18,6 +19,9 @@ import (
 // validateStep is how many entries are walked before the lane gets to do other work.
 const validateStep = 1024
 
+// mendingPause is how often a rebuild looks whether its duplicates are still there.
+const mendingPause = 250 * time.Millisecond
+
 type validation struct {
 	state  *state.State
 	env    shard.Env
@@ -26,9 +30,12 @@ type validation struct {
 
 	next  []byte // the first value not yet walked
 	found []*api.Duplicate
+	// shared has the value of each that was found.
+	shared [][]byte
 }
 
 // Validate looks for values that two records hold, and calls done with up to api.MaxListed of them.
+// A rebuild does not fail, so for that it calls done again whenever the list has changed, until it is empty.
 func Validate(s *state.State, env shard.Env, ingest Ingest, done func([]*api.Duplicate)) {
 	invariant.Check(s.CoversAll(), "a unique build is validated only once its claims see every holder")
 	v := &validation{state: s, env: env, ingest: ingest, done: done}
@@ -40,11 +47,27 @@ func (v *validation) walk() {
 	switch {
 	case atEnd || len(v.found) >= api.MaxListed:
 		v.done(v.found)
+		if len(v.found) > 0 && v.state.Index.Rebuild {
+			v.awaitMending()
+		}
 	case suspect != nil:
 		v.examine(suspect)
 	default:
 		v.env.After(0, v.walk)
 	}
+}
+
+// awaitMending walks again once any of the values that were found has other entries than were listed.
+func (v *validation) awaitMending() {
+	v.env.After(mendingPause, func() {
+		for i, value := range v.shared {
+			if len(v.state.EntriesOf(value)) != len(v.found[i].Keys) {
+				Validate(v.state, v.env, v.ingest, v.done)
+				return
+			}
+		}
+		v.awaitMending()
+	})
 }
 
 // step walks on, and stops early at a value that has two holders.
@@ -92,7 +115,7 @@ func (v *validation) examine(value []byte) {
 			v.env.After(undecidedPause, func() { v.examine(value) })
 			return
 		}
-		v.found = append(v.found, duplicate)
+		v.found, v.shared = append(v.found, duplicate), append(v.shared, value)
 		v.walk()
 	})
 }

@@ -29,10 +29,11 @@ const (
 
 // WatchReadiness keeps /readyz and gRPC's health service current until the context ends. It must follow Attach.
 func (s *Server) WatchReadiness(ctx context.Context) {
-	host := s.backend.Load().Host
+	b := s.backend.Load()
+	host := b.Host
 	var good api.ShardID
 	for {
-		if host.Started() {
+		if host.Started() && !s.doubtsKeys(b) {
 			good = s.findServingShard(host, good)
 		}
 		s.serving.Store(good != 0)
@@ -59,6 +60,8 @@ func (s *Server) ready() error {
 		return err
 	case !b.Host.Started():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
+	case s.doubtsKeys(b):
+		return keysInDoubt()
 	case !s.serving.Load():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node finds no shard that answers; see `ledgerline status`")
 	}

@@ -974,7 +974,9 @@ type NodeMeta struct {
 	// The first of the runs since which the log is known never to have gone back.
 	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The version of the newest view by which a replica may have been removed.
-	SavedView     uint64 `protobuf:"varint,5,opt,name=saved_view,json=savedView,proto3" json:"saved_view,omitempty"`
+	SavedView uint64 `protobuf:"varint,5,opt,name=saved_view,json=savedView,proto3" json:"saved_view,omitempty"`
+	// Since the incarnation began, the saved view has been found to list no revoked API key.
+	KeysConfirmed bool `protobuf:"varint,40,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *NodeMeta) GetSavedView() uint64 {
 		return x.SavedView
 	}
 	return 0
+}
+
+func (x *NodeMeta) GetKeysConfirmed() bool {
+	if x != nil {
+		return x.KeysConfirmed
+	}
+	return false
 }
 
 // Incarnation is the life of a replica from one recovery to the next. They are ordered by number, then by nonce.
@@ -1876,12 +1885,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
-	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"]\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"\x84\x01\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"saved_view\x18\x05 \x01(\x04R\tsavedView\"~\n" +
+	"saved_view\x18\x05 \x01(\x04R\tsavedView\x12%\n" +
+	"\x0ekeys_confirmed\x18( \x01(\bR\rkeysConfirmed\"~\n" +
 	"\vIncarnation\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

@@ -356,6 +356,7 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r.Run = m.Run
 	r.Incarnation = m.Incarnation
 	r.SavedView = m.SavedView
+	r.KeysConfirmed = m.KeysConfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1105,6 +1106,9 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 		return false
 	}
 	if this.SavedView != that.SavedView {
+		return false
+	}
+	if this.KeysConfirmed != that.KeysConfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2436,6 +2440,18 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysConfirmed {
+		i--
+		if m.KeysConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SavedView != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedView))
 		i--
@@ -3563,6 +3579,9 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.SavedView != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedView))
+	}
+	if m.KeysConfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6113,6 +6132,26 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

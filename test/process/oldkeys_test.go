@@ -1,0 +1,66 @@
+package process
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+)
+
+func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
+	t.Parallel()
+	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true})}
+	s.anonymous = s.TLS()
+	s.anonymous.Certificates = nil
+	stolen, good := s.cli(t, "api-key", "create", "stolen", "*:admin"), s.cli(t, "api-key", "create", "good", "*:read")
+	ask := func(key string) int {
+		code, _ := s.http(s.anonymous, 2, "GET /metrics", "", "Authorization", "Bearer "+key)
+		return code
+	}
+	dir, backup := s.Nodes()[2].Dir, filepath.Join(t.TempDir(), "backup")
+	eventually(t, "the keys to be saved", func() bool {
+		view, _ := os.ReadFile(filepath.Join(dir, "view"))
+		return strings.Contains(string(view), "good")
+	})
+	s.Kill(2)
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	restart(t, s.Cluster, 2)
+	s.cli(t, "api-key", "revoke", "stolen")
+
+	s.Kill(0)
+	s.Kill(1)
+	s.PowerOff(2)
+	must(t, os.RemoveAll(dir))
+	must(t, os.CopyFS(dir, os.DirFS(backup)))
+	// The second start finds a marker, which says nothing about the keys.
+	for range 2 {
+		s.Kill(2)
+		restart(t, s.Cluster, 2)
+		eventually(t, "an admin's certificate to reach the status", func() bool {
+			code, _ := s.http(s.TLS(), 2, "GET /v1/status", "")
+			return code == http.StatusOK
+		})
+		for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if code := ask(stolen); code != http.StatusServiceUnavailable {
+				t.Fatalf("the revoked key got %d from a node that has heard from nobody", code)
+			}
+		}
+	}
+
+	// This node has not rebooted.
+	restart(t, s.Cluster, 0)
+	eventually(t, "the good key to work", func() bool { return ask(good) == http.StatusOK })
+	if code := ask(stolen); code != http.StatusUnauthorized {
+		t.Errorf("the revoked key got %d", code)
+	}
+
+	s.Kill(0)
+	s.Kill(2)
+	restart(t, s.Cluster, 2)
+	eventually(t, "the good key to work on the node alone", func() bool { return ask(good) == http.StatusOK })
+}

@@ -37,7 +37,7 @@ and 63 to 87 µs at 12,000, where batches are small. We had aimed at 15 µs. The
 itself, 18% in the scheduler, 33% in the streams and their sockets, 12% in the benchmark. Holding requests back to fill
 batches was not tried, because it would add to every lookup's wait.
 
-**Sessions.** A session that has written to 270 shards would send 270 positions with every query. It names only the last
-five seconds' writes. For older ones the reply's lag is the proof, and if the lag is too high or unknown it asks again with all.
+**Sessions.** A session that has written to 270 shards sends 270 positions with every query. It once named only the last
+five seconds' writes, and took the reply's lag for proof of the older ones. That was [bug 22](bug-22-session-drops-old-tokens.md).
 
 A client that can reach a shard's followers but not its leader takes a [detour](detours.md). The search has since moved into the [router](routing.md).

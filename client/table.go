@@ -115,7 +115,9 @@ func (t Table) write(ctx context.Context, req *api.WriteRequest, key, fields any
 		return Commit{}, err
 	}
 	if t.session != nil {
-		err = t.session.Add(reply.Token)
+		if err = t.session.Add(reply.Token); err != nil { // Any other code would deny the write.
+			err = api.Errorf(api.Error_OUTCOME_UNKNOWN, "the write was made, but the session cannot take its token: %v", err)
+		}
 	}
 	return Commit{Version: uint64(reply.Version), Token: reply.Token, Record: reply.Record}, err
 }

@@ -1,5 +1,6 @@
 """Tests against a real cluster, which tools/with-cluster provides."""
 
+import base64
 import http.client
 import http.server
 import json
@@ -16,6 +17,7 @@ from pathlib import Path
 from unittest import mock
 
 import ledgerline
+from ledgerline._tokens import _crc32c
 
 NODES = json.loads(Path(os.environ["LEDGERLINE_CLUSTER_JSON"]).read_text())["nodes"]
 ADDRESSES = [node["http"] for node in NODES]
@@ -109,6 +111,21 @@ class ClientTest(unittest.TestCase):
         rows = elsewhere.rows({"shop": 1}, range={"gte": {"at": 20}}, filter=[("odd", "eq", 1)], limit=2)
         self.assertEqual([row.record["id"] for row in rows], [21, 23, 25, 27, 29])
         self.assertEqual(sorted(row.record["id"] for row in table.scan(page_size=7)), list(range(30)))
+
+    def test_a_session_of_another_cluster_denies_no_write_that_it_made(self) -> None:
+        own = self.table.put({"id": 0}).token
+        body = bytearray(base64.urlsafe_b64decode(own + "==")[:-4])
+        body[1] ^= 1  # the cluster
+        foreign = base64.urlsafe_b64encode(body + _crc32c(bytes(body))).decode().rstrip("=")
+        for db in self.db, self.connect(ADDRESSES):  # The second has yet to learn its cluster.
+            with self.assertRaisesRegex(ledgerline.Invalid, "another cluster"):
+                db.session(foreign).table(self.name).put({"id": 1})
+        self.assertRaises(ledgerline.NotFound, self.table.get, {"id": 1})
+        self.connect(ADDRESSES).session(own).table(self.name).put({"id": 2})
+
+        with self.assertRaisesRegex(ledgerline.OutcomeUnknown, "was made"):
+            self.db.session(foreign).table(self.name).put({"id": 3}, request_id=ledgerline.new_request_id(), retry=True)
+        self.table.get({"id": 3})
 
     def test_a_failed_build_lists_its_records(self) -> None:
         self.table.put({"id": 1, "profile": {"email": ["a@x"]}})

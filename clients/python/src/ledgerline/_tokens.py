@@ -17,6 +17,11 @@ class Positions:
         self._head = b""
         self._lsns: dict[tuple[int, int], int] = {}
 
+    @property
+    def cluster(self) -> str | None:
+        """The cluster's id, as its nodes spell it. None until there is a token."""
+        return self._head[1:_HEAD].hex() or None
+
     def add(self, token: str) -> None:
         if not token:
             return

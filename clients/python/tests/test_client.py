@@ -77,6 +77,14 @@ class ClientTest(unittest.TestCase):
         written = self.table.put(record)
         self.assertEqual(self.table.get({"id": 10**37 + 1}), ledgerline.Row(record, written.version))
 
+    def test_zero_is_read_whatever_its_exponent(self) -> None:
+        node = http.client.HTTPConnection(ADDRESSES[0])
+        self.addCleanup(node.close)
+        numbers = "[0e99999999999999999999, -0.0E-99999999999999999999, 1e+00000000000000000002, 0e5]"
+        node.request("POST", f"/v1/tables/{self.name}/put?timeout_ms=15000", '{"record": {"id": 1, "n": %s}}' % numbers)
+        self.assertEqual(node.getresponse().status, 200)
+        self.assertEqual([row.record["n"] for row in self.table.scan()], [[0, 0, 100, 0]])
+
     def test_errors_have_types(self) -> None:
         version = self.table.put({"id": 1, "note": "x"}).version
         self.assertRaises(ledgerline.ConditionFailed, self.table.put, {"id": 1}, if_absent=True)

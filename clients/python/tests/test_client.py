@@ -7,6 +7,7 @@ import json
 import os
 import re
 import signal
+import ssl
 import threading
 import time
 import unittest
@@ -92,6 +93,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.table.update({"id": 1}, {"a": 2}, ["note"], if_version=version).record, {"id": 1, "a": 2})
         self.table.delete({"id": 1})
         self.assertRaises(ledgerline.NotFound, self.table.get, {"id": 1})
+
+    def test_a_key_that_cannot_be_sent_is_refused_and_not_shown(self) -> None:
+        for key in "secret\n", "secret\r\n", "secret\u200b":
+            with self.assertRaisesRegex(ValueError, "api_key") as raised:
+                ledgerline.Client(ADDRESSES, tls=ssl.create_default_context(), api_key=key)
+            self.assertNotIn("secret", repr(raised.exception))
 
     def test_unique_lookup(self) -> None:
         by_email = self.table.index("by_email")

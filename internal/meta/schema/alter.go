@@ -1,0 +1,56 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// MaxNameBytes is the length of the longest name that a table, an index, a node or an API key could have.
+const MaxNameBytes = 255
+
+// CheckAlter refuses a change that no catalog would make. The answer is the same at every try, so it need not be logged.
+func CheckAlter(req *api.AlterRequest) error {
+	switch c := req.GetChange().(type) {
+	case *api.AlterRequest_CreateTable:
+		return CheckTable(c.CreateTable)
+	case *api.AlterRequest_CreateIndex:
+		return first(checkLengths(c.CreateIndex.GetName().GetTable()), CheckIndex(nil, c.CreateIndex))
+	}
+	for _, x := range []*api.IndexName{req.GetDropIndex(), req.GetPauseBuild(), req.GetResumeBuild(), req.GetSpread().GetName()} {
+		if err := checkLengths(x.GetTable(), x.GetIndex()); err != nil {
+			return err
+		}
+	}
+	return checkLengths(req.GetDropTable(), req.GetSetReplicas().GetTable(), req.GetDrainNode(), req.GetUndrainNode(),
+		req.GetCreateApiKey().GetName(), req.GetRevokeApiKey())
+}
+
+func checkLengths(names ...string) error {
+	for _, name := range names {
+		if len(name) > MaxNameBytes {
+			return invalid("the name that begins %.32q has %d bytes, and nothing has a name of over %d", name, len(name), MaxNameBytes)
+		}
+	}
+	return nil
+}
+
+// SameIndex reports whether two checked definitions differ only in how they are spelled: 1 or 1.0, and the order in where and in include.
+func SameIndex(a, b *api.IndexDefinition) bool { return canonical(a).EqualVT(canonical(b)) }
+
+// canonical returns a definition in a form that is only good for comparing.
+func canonical(def *api.IndexDefinition) *api.IndexDefinition {
+	var terms []string
+	for name, v := range record.Doc(def.Where).All() {
+		c, _ := newCondition(string(name), api.Condition_EQ, v)
+		terms = append(terms, fmt.Sprintf("%q=%q", c.field, c.key))
+	}
+	slices.Sort(terms)
+	def = def.CloneVT()
+	def.Where = []byte(strings.Join(terms, ","))
+	slices.Sort(def.Include)
+	return def
+}

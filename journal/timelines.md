@@ -27,7 +27,7 @@ but a source does not know how far each has got, since followers and pushes feed
 **What remains.** All of this follows the loss of every copy of a write.
 - Until its first fetch is answered, an ordinary index shard goes by what it has. It trusts no row and reports no lag, but it may lack a row that a token names.
   A unique one [now waits](forgetful-indexes.md).
-- A token of a lost write is `invalid` until its LSN is used again, and then stands for the new write. The same goes for a version in `if_version`.
+- A token of a lost write is `invalid` until its LSN is used again, and then stands for the new write. The same goes for a version in `if_version`. Both are [now mended](bug-05-tokens-after-a-restore.md).
 - A catalog that is restored to another moment than its shards is not dealt with.
 
 **Tests.** Some of the simulation's schedules end with such a restore, under load, and hold fetches back for up to 8 s. The history has been judged by then, so what is asked

@@ -94,8 +94,8 @@ func httpBadQueries(c curl) {
 		c.Fatal(err)
 	}
 	at := parsed.Positions[0]
-	foreign := token.Encode(parsed.Cluster+1, at.Table, at.Shard, at.LSN)
-	future := token.Encode(parsed.Cluster, at.Table, at.Shard, at.LSN+1<<40)
+	foreign := token.Encode(parsed.Cluster+1, at.Table, at.Shard, at.Era, at.LSN)
+	future := token.Encode(parsed.Cluster, at.Table, at.Shard, at.Era, at.LSN+1<<40)
 
 	for _, bad := range [][2]string{
 		{`{}`, `"match" is missing`},

@@ -76,7 +76,7 @@ func (x Commit_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Commit_Op.Descriptor instead.
 func (Commit_Op) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // BaseCommand is one step in a base shard's log. One field is set.
@@ -90,7 +90,8 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	Age           bool   `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	Vouch         *Vouch `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,84 @@ func (x *BaseCommand) GetAge() bool {
 	return false
 }
 
+func (x *BaseCommand) GetVouch() *Vouch {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
+}
+
+// Vouch logs the crash vector under which the shard goes on.
+type Vouch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Vector []*Incarnation         `protobuf:"bytes,1,rep,name=vector,proto3" json:"vector,omitempty"`
+	// Unless 0, the shard may have forgotten changes since the last such command, and begins the era with this id.
+	Era uint64 `protobuf:"fixed64,2,opt,name=era,proto3" json:"era,omitempty"`
+	// With an era: the leader's timeline, and how many LSNs to pass over.
+	Timeline      uint64  `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Skipped       api.LSN `protobuf:"varint,4,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Vouch) GetVector() []*Incarnation {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *Vouch) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Vouch) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Vouch) GetSkipped() api.LSN {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
 // Commit decides an attempt.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -198,7 +277,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +289,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +302,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Commit) GetOp() Commit_Op {
@@ -372,7 +451,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +463,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +476,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Undo) GetVersion() api.LSN {
@@ -441,7 +520,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +532,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +545,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stored) GetVersion() api.LSN {
@@ -530,7 +609,7 @@ type Width struct {
 
 func (x *Width) Reset() {
 	*x = Width{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +621,7 @@ func (x *Width) String() string {
 func (*Width) ProtoMessage() {}
 
 func (x *Width) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +634,7 @@ func (x *Width) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Width.ProtoReflect.Descriptor instead.
 func (*Width) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Width) GetBuild() api.BuildID {
@@ -586,7 +665,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +677,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +690,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IdempotencyRecord) GetVersion() api.LSN {
@@ -652,7 +731,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +743,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +756,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -709,7 +788,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +800,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +813,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scan) GetBuild() api.BuildID {
@@ -795,16 +874,18 @@ func (x *Scan) GetReceipts() []uint64 {
 
 // Timelines are the latest of a shard, oldest first. Each has the LSNs after its start, up to the start of the next.
 type Timelines struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Starts        []api.LSN              `protobuf:"varint,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ids    []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Starts []api.LSN              `protobuf:"varint,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
+	// All the eras but the first, whose id is 0.
+	Eras          []*Era `protobuf:"bytes,3,rep,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timelines) Reset() {
 	*x = Timelines{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +897,7 @@ func (x *Timelines) String() string {
 func (*Timelines) ProtoMessage() {}
 
 func (x *Timelines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +910,7 @@ func (x *Timelines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
 func (*Timelines) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Timelines) GetIds() []uint64 {
@@ -842,6 +923,13 @@ func (x *Timelines) GetIds() []uint64 {
 func (x *Timelines) GetStarts() []api.LSN {
 	if x != nil {
 		return x.Starts
+	}
+	return nil
+}
+
+func (x *Timelines) GetEras() []*Era {
+	if x != nil {
+		return x.Eras
 	}
 	return nil
 }
@@ -860,7 +948,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +960,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +973,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -927,7 +1015,7 @@ type TimeSpan struct {
 
 func (x *TimeSpan) Reset() {
 	*x = TimeSpan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1027,7 @@ func (x *TimeSpan) String() string {
 func (*TimeSpan) ProtoMessage() {}
 
 func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1040,7 @@ func (x *TimeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
 func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TimeSpan) GetFirst() int64 {
@@ -988,14 +1076,16 @@ type BaseState struct {
 	// How many records have a patch.
 	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
 	// The times in the request ids of all results that have expired.
-	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	// The crash vector of the last Vouch.
+	Vouched       []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1097,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1110,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1107,17 +1197,30 @@ func (x *BaseState) GetExpired() []*TimeSpan {
 	return nil
 }
 
+func (x *BaseState) GetVouched() []*Incarnation {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xcc\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xfa\x01\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\xf7\x05\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x12,\n" +
+	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\"\x8e\x01\n" +
+	"\x05Vouch\x124\n" +
+	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xf7\x05\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1179,10 +1282,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
 	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x12\x1a\n" +
-	"\breceipts\x18\a \x03(\x04R\breceipts\">\n" +
+	"\breceipts\x18\a \x03(\x04R\breceipts\"h\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
-	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\x84\x01\n" +
+	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12(\n" +
+	"\x04eras\x18\x03 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x84\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
@@ -1190,7 +1294,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
 	"\bTimeSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xb5\x03\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\xed\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1204,7 +1308,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\brevealed\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
 	"\apatches\x18\x14 \x01(\x04R\apatches\x123\n" +
-	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x126\n" +
+	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouchedB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -1219,51 +1324,58 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
-	(*Commit)(nil),            // 2: ledgerline.wire.Commit
-	(*Undo)(nil),              // 3: ledgerline.wire.Undo
-	(*Stored)(nil),            // 4: ledgerline.wire.Stored
-	(*Width)(nil),             // 5: ledgerline.wire.Width
-	(*IdempotencyRecord)(nil), // 6: ledgerline.wire.IdempotencyRecord
-	(*ChangeBatch)(nil),       // 7: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 8: ledgerline.wire.Scan
-	(*Timelines)(nil),         // 9: ledgerline.wire.Timelines
-	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
-	(*TimeSpan)(nil),          // 11: ledgerline.wire.TimeSpan
-	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 16: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
+	(*Vouch)(nil),             // 2: ledgerline.wire.Vouch
+	(*Commit)(nil),            // 3: ledgerline.wire.Commit
+	(*Undo)(nil),              // 4: ledgerline.wire.Undo
+	(*Stored)(nil),            // 5: ledgerline.wire.Stored
+	(*Width)(nil),             // 6: ledgerline.wire.Width
+	(*IdempotencyRecord)(nil), // 7: ledgerline.wire.IdempotencyRecord
+	(*ChangeBatch)(nil),       // 8: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 9: ledgerline.wire.Scan
+	(*Timelines)(nil),         // 10: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
+	(*TimeSpan)(nil),          // 12: ledgerline.wire.TimeSpan
+	(*BaseState)(nil),         // 13: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 14: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 15: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 16: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 17: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 18: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 19: ledgerline.v1.Unindexable
+	(*Era)(nil),               // 20: ledgerline.wire.Era
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
-	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	8,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
-	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	14, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	5,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	3,  // 8: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	5,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	15, // 11: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	17, // 12: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	11, // 13: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 14: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	8,  // 15: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	10, // 16: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	11, // 17: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
+	14, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	2,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
+	15, // 4: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	0,  // 5: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	16, // 6: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	6,  // 7: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	17, // 8: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	18, // 9: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	4,  // 10: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	6,  // 11: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	18, // 12: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	17, // 13: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	19, // 14: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	20, // 15: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	12, // 16: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	16, // 17: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	9,  // 18: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	11, // 19: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	12, // 20: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	15, // 21: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1272,13 +1384,14 @@ func file_internal_wire_basestate_proto_init() {
 		return
 	}
 	file_internal_wire_index_proto_init()
+	file_internal_wire_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,7 +135,7 @@ func (c *target) readCatalog() {
 
 func (c *target) forgedToken() string {
 	table := c.catalog.Tables[0]
-	return token.Encode(c.catalog.Cluster, table.Id, table.Ranges[0].Shard, 1<<60)
+	return token.Encode(c.catalog.Cluster, table.Id, table.Ranges[0].Shard, 0, 1<<60)
 }
 
 func (c *target) merchantShard() api.ShardID {

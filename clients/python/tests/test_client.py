@@ -127,6 +127,17 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([row.record["id"] for row in rows], [21, 23, 25, 27, 29])
         self.assertEqual(sorted(row.record["id"] for row in table.scan(page_size=7)), list(range(30)))
 
+    def test_merged_tokens_keep_a_position_for_each_era(self) -> None:
+        first = base64.urlsafe_b64decode(self.table.put({"id": 0}).token + "==")[:-4]
+        head, place = first[:9], first[9:-2]  # It ends in the era and the LSN, of a byte each.
+
+        def token(*positions: tuple[int, int]) -> str:
+            body = head + b"".join(place + bytes(era_and_lsn) for era_and_lsn in positions)
+            return base64.urlsafe_b64encode(body + _crc32c(body)).decode().rstrip("=")
+
+        merged = ledgerline.merge_tokens(token((7, 5)), token((0, 8)), token((7, 4), (0, 9)))
+        self.assertEqual(merged, token((0, 9), (7, 5)))
+
     def test_a_session_of_another_cluster_denies_no_write_that_it_made(self) -> None:
         own = self.table.put({"id": 0}).token
         body = bytearray(base64.urlsafe_b64decode(own + "==")[:-4])

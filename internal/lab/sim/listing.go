@@ -13,6 +13,7 @@ import (
 // listing checks pages where writes may be lost, so that the checker cannot. It opens orders for a merchant of its own,
 // and closes some for good, at once or after the loss. So until the next loss, an order that has been read as closed is in no
 // page, and one that is to stay open and has been read is in every page whose lag does not excuse it.
+// Whatever is lost, a page with the token of an order that is to stay open has it or fails, and no version is given to two writes.
 type listing struct {
 	*contest
 	by     *client
@@ -20,7 +21,18 @@ type listing struct {
 	value  []byte
 	shard  api.ShardID // the merchant's first bucket
 	orders int
+	late   int            // the orders that were opened after the loss
+	tokens map[int]string // of the orders that stay open
+	given  map[placedVersion]bool
 }
+
+type placedVersion struct {
+	shard   api.ShardID
+	version api.LSN
+}
+
+// lateOrders is the number of the first order that is opened after the loss. It and every third after it stay open.
+const lateOrders = 9000
 
 // listedAfter is how long after reading an open order a page is asked for it.
 const listedAfter = time.Second
@@ -32,7 +44,7 @@ func (c *contest) newListing(merchant int) *listing {
 	if x.GetState() != api.Index_READY {
 		return nil
 	}
-	l := &listing{contest: c, by: c.newClient("lister"), match: c.open.value(merchant)}
+	l := &listing{contest: c, by: c.newClient("lister"), match: c.open.value(merchant), tokens: map[int]string{}, given: map[placedVersion]bool{}}
 	l.by.timeout = 4 * time.Second
 	l.value = must(schema.NewIndex(table, x.Definition).Value(l.match.Encode()))
 	l.shard = schema.BucketShard(x.Ranges, l.value, 0)
@@ -58,7 +70,10 @@ func (l *listing) step() {
 		l.add(l.orders)
 		l.orders++
 	} else {
+		l.add(lateOrders + 3*l.late)
+		l.late++
 		order := l.rand.IntN(l.orders)
+		l.askWithToken(order)
 		if l.check(order); !staysOpen(order) {
 			l.close(order)
 		}
@@ -72,7 +87,11 @@ func (l *listing) add(order int) {
 	if closesAtOnce(order) {
 		record["customer"] = l.match["merchant"]
 	}
-	l.write(api.WriteRequest_PUT, order, record, func() {
+	l.write(api.WriteRequest_PUT, order, record, func(reply *api.WriteReply) {
+		if staysOpen(order) {
+			l.tokens[order] = reply.Token
+			l.askWithToken(order)
+		}
 		if closesAtOnce(order) {
 			l.close(order)
 		}
@@ -80,23 +99,48 @@ func (l *listing) add(order int) {
 }
 
 func (l *listing) close(order int) {
-	l.write(api.WriteRequest_UPDATE, order, fields{"status": "closed"}, func() { l.check(order) })
+	l.write(api.WriteRequest_UPDATE, order, fields{"status": "closed"}, func(*api.WriteReply) { l.check(order) })
 }
 
-func (l *listing) write(op api.WriteRequest_Op, order int, set fields, then func()) {
+func (l *listing) write(op api.WriteRequest_Op, order int, set fields, then func(*api.WriteReply)) {
 	l.running++
-	l.by.write(l.newWrite(op, orders, listed(order), set), func(reply *api.WriteReply) {
-		if l.running--; reply != nil {
-			then()
+	table, req := l.view.TableNamed(orders), l.newWrite(op, orders, listed(order), set)
+	l.by.write(req, func(reply *api.WriteReply) {
+		if l.running--; reply == nil {
+			return
+		}
+		at := placedVersion{schema.RecordShard(table, must(schema.WriteKey(table, req))), reply.Version}
+		if l.given[at] {
+			l.fail("after a loss, shard %d gives out version %d again", at.shard, at.version)
+		}
+		l.given[at] = true
+		then(reply)
+	})
+}
+
+// pageOf asks for the page that has room only for one order.
+func (l *listing) pageOf(order int) *api.QueryRequest {
+	at := &api.Bound{Fields: fields{"created": int64(order)}.Encode()}
+	return &api.QueryRequest{Table: orders, Index: l.open.Name, Match: l.match.Encode(), Lower: at, Upper: at}
+}
+
+func (l *listing) askWithToken(order int) {
+	query, losses := l.pageOf(order), l.losses
+	if query.Tokens = []string{l.tokens[order]}; query.Tokens[0] == "" {
+		return
+	}
+	l.by.query(query, func(reply *api.QueryReply) {
+		if reply != nil && l.losses == losses && len(reply.Records) == 0 {
+			l.fail("after a loss, a page with its token lacks order %v", listed(order))
 		}
 	})
 }
 
 // check reads an order, and then the page that has room only for it.
 func (l *listing) check(order int) {
-	losses, at := l.losses, &api.Bound{Fields: fields{"created": int64(order)}.Encode()}
+	losses := l.losses
 	page := func(judge func(*api.QueryReply)) {
-		l.by.query(&api.QueryRequest{Table: orders, Index: l.open.Name, Match: l.match.Encode(), Lower: at, Upper: at}, func(reply *api.QueryReply) {
+		l.by.query(l.pageOf(order), func(reply *api.QueryReply) {
 			if reply != nil && l.losses == losses {
 				judge(reply)
 			}

@@ -3,13 +3,14 @@
 //
 // Its text is unpadded URL-safe base64 of:
 //
-//	format (1 byte) | cluster (8) | table, shard, LSN (varints), repeated | CRC-32C (4)
+//	format (1 byte) | cluster (8) | table, shard, era, LSN (varints), repeated | CRC-32C (4)
 //
 // The checksum catches damage, not forgery. A query whose token names a
-// write that never was is refused, once that write's shard has said so.
+// write that never was, or has been lost, is refused, once that write's shard has said so.
 package token
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	format = 1
+	format = 2
 	// maxText leaves room for every shard of several of the largest tables.
 	maxText = 1 << 20
 )
@@ -39,12 +40,20 @@ type Token struct {
 type Position struct {
 	Table api.TableID
 	Shard api.ShardID
-	LSN   api.LSN
+	// Era tells the histories of a shard apart that a restore may have forked (base/eras.go).
+	Era uint64
+	LSN api.LSN
+}
+
+// Compare orders positions by shard and era. Of those that are equal, the highest LSN stands for all.
+// Those of different eras must all be kept, since any of them may be of a lost write.
+func Compare(a, b Position) int {
+	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Era, b.Era))
 }
 
 // Encode returns the token for one write.
-func Encode(cluster uint64, table api.TableID, shard api.ShardID, lsn api.LSN) string {
-	return Token{cluster, []Position{{table, shard, lsn}}}.String()
+func Encode(cluster uint64, table api.TableID, shard api.ShardID, era uint64, lsn api.LSN) string {
+	return Token{cluster, []Position{{table, shard, era, lsn}}}.String()
 }
 
 // String returns the token's text.
@@ -53,6 +62,7 @@ func (t Token) String() string {
 	for _, p := range t.Positions {
 		b = binary.AppendUvarint(b, uint64(p.Table))
 		b = binary.AppendUvarint(b, uint64(p.Shard))
+		b = binary.AppendUvarint(b, p.Era)
 		b = binary.AppendUvarint(b, uint64(p.LSN))
 	}
 	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
@@ -78,7 +88,7 @@ func Parse(text string) (Token, error) {
 	}
 	t := Token{Cluster: binary.BigEndian.Uint64(b[1:])}
 	for b = b[head:]; len(b) > 0; {
-		var parts [3]uint64
+		var parts [4]uint64
 		for i := range parts {
 			var n int
 			parts[i], n = binary.Uvarint(b)
@@ -90,9 +100,15 @@ func Parse(text string) (Token, error) {
 		if parts[0] > math.MaxUint32 || parts[1] > math.MaxUint32 {
 			return Token{}, damaged()
 		}
-		t.Positions = append(t.Positions, Position{api.TableID(parts[0]), api.ShardID(parts[1]), api.LSN(parts[2])})
+		t.Positions = append(t.Positions, Position{api.TableID(parts[0]), api.ShardID(parts[1]), parts[2], api.LSN(parts[3])})
 	}
 	return t, nil
+}
+
+// NoSuchWrite is the refusal of a token whose write a shard does not have.
+func NoSuchWrite(shard api.ShardID) *api.Error {
+	return api.Errorf(api.Error_INVALID, "a token names a write that shard %d does not have: it was lost in a restore or a give-up, "+
+		"or the token was not passed on exactly as the write returned it", shard)
 }
 
 func damaged() error {

@@ -8,14 +8,14 @@ import (
 )
 
 func TestATokenComesBackAsItWasSpelled(t *testing.T) {
-	want := Token{7, []Position{{1, 3, 1 << 40}, {2, 9, 8}}}
+	want := Token{7, []Position{{1, 3, 1<<64 - 1, 1 << 40}, {2, 9, 0, 8}}}
 	if got, err := Parse(want.String()); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got.Positions, err)
 	}
 }
 
 func TestDamageIsNoticed(t *testing.T) {
-	text := Encode(0xfeed, 2, 300, 123456)
+	text := Encode(0xfeed, 2, 300, 77, 123456)
 	for i := range text {
 		if _, err := Parse(text[:i]); err == nil {
 			t.Errorf("accepted the first %d characters", i)
@@ -32,7 +32,7 @@ func TestDamageIsNoticed(t *testing.T) {
 
 // FuzzParse also signs its input, to get past the checksum as a forger would.
 func FuzzParse(f *testing.F) {
-	f.Add([]byte("\x01cluster!\x01\x02\x03"))
+	f.Add([]byte("\x02cluster!\x01\x02\x00\x03"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		signed := binary.BigEndian.AppendUint32(data[:len(data):len(data)], crc32.Checksum(data, castagnoli))
 		for _, text := range []string{string(data), encoding.EncodeToString(signed)} {

@@ -39,6 +39,7 @@ type leader struct {
 
 	scanners                  []*scanner
 	defining, trimming, aging bool
+	vouching                  bool
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -58,6 +59,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
+	l.vouchIfRebooted()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
@@ -101,6 +103,7 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
+	l.vouchIfRebooted()
 	l.followCatalog()
 	l.startScans()
 	l.rescanIfMended(now)

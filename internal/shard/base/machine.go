@@ -17,6 +17,7 @@
 //	machine.go, changelog.go, idempotency.go   the replicated state
 //	recent.go    telling that a request is new, without a read
 //	timelines.go  telling this shard's changes from any that it has lost
+//	eras.go      keeping the versions and tokens of lost changes from passing for others
 //	checksum.go  the form in which replicas compare it
 //	spans.go     the times of the request ids that it has forgotten
 //	reader.go    reads
@@ -143,10 +144,10 @@ func (m *machine) State() []byte {
 }
 
 // Begin raises the resolved watermark past every attempt of an earlier leader.
-// In a new era it also skips the LSNs that lost entries may have used.
+// After a give-up it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term api.Term) {
 	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
-		m.skipLSNs()
+		m.beginEraOfGiveUp()
 	}
 	invariant.Check(term > m.state.Resolved.GetTerm(), "the resolved watermark only rises")
 	m.state.Resolved = &wire.Attempt{Term: term}
@@ -174,6 +175,8 @@ func (m *machine) Apply(data []byte) any {
 			b.scan.Done = scanned.Done
 			b.scan.Unindexable = scanned.Unindexable
 		}
+	case c.Vouch != nil:
+		m.vouch(c.Vouch.CloneVT())
 	case c.Trim != 0:
 		m.trim(c.Trim)
 	case c.Age:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -86,6 +87,10 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 	// A follower answers lookups on this shard's word alone, and may never hear that its index was dropped.
 	if read.Build != 0 && !l.vouchesFor(read.Build) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
+		return
+	}
+	if read.TokenLsn > l.state.Lsn || wire.EraOf(l.timelines.Eras, read.TokenLsn) != read.TokenEra {
+		req.Fail(token.NoSuchWrite(l.id))
 		return
 	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Read{Read: l.readKeys(read)}}, func(changed []byte) bool {

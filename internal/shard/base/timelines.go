@@ -1,17 +1,14 @@
 package base
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A shard that is restored from backups gives its next changes the LSNs of those that it has lost, and
-// its terms are used again too. An index shard that has the lost changes would skip the new ones.
+// A shard that is restored from backups goes on from an earlier LSN, and uses its terms again.
+// An index shard that has the lost changes would keep them, and might skip the new ones.
 //
 // So each leader's changes make a timeline, with a random id, and an index shard names what it has by
 // LSN and timeline. If this shard has that change, it has all the same changes before it, as in Raft's log matching.
@@ -23,9 +20,6 @@ const (
 	// maxTimelines bounds what each new leader stores again. An index shard that has slept through more cannot be checked, and is rebuilt.
 	maxTimelines = 1 << 14
 )
-
-// skippedLSNs is more than a shard can have lost.
-const skippedLSNs = 1 << 32
 
 func (m *machine) loadTimelines() {
 	wire.MustDecode(&m.timelines, slices.Clone(m.space.Get([]byte{timelinesPrefix})))
@@ -44,15 +38,6 @@ func (m *machine) enterTimeline(id uint64) {
 	t.Ids = append(t.Ids[dropped:], id)
 	t.Starts = append(t.Starts[dropped:], m.state.Lsn)
 	m.set([]byte{timelinesPrefix}, t)
-}
-
-// skipLSNs passes over those that lost entries may have used. They get a timeline of their own,
-// which ends the present one. Every replica must give it the same id, so that is a hash of where it begins.
-func (m *machine) skipLSNs() {
-	origin := binary.BigEndian.AppendUint64(nil, m.timelineOf(m.state.Lsn))
-	origin = binary.BigEndian.AppendUint64(origin, uint64(m.state.Lsn))
-	m.enterTimeline(xxhash.Sum64(origin) | 1)
-	m.state.Lsn += skippedLSNs
 }
 
 // timelineOf returns 0 for an LSN that is older than all that are kept.
@@ -81,7 +66,9 @@ func (m *machine) hasAllOf(fetch *wire.Fetch) bool {
 }
 
 // nameTimeline has a feed say which timeline it ends in, if it begins in another. So nearly no push has to.
+// An era may begin within a timeline, so those are named apart.
 func (m *machine) nameTimeline(feed *wire.Feed) {
+	m.nameEras(feed)
 	if last := m.timelineOf(feed.Through); last != m.timelineOf(feed.After) {
 		feed.Timeline = last
 	}

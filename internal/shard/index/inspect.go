@@ -1,7 +1,6 @@
 package index
 
 import (
-	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/query"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
@@ -17,11 +16,7 @@ func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
 		req.Fail(err)
 		return
 	}
-	var positions []token.Position
-	if len(ask.Keys) > 0 {
-		positions = []token.Position{{Shard: ask.Source, LSN: ask.Lsn}}
-	}
-	l.ingest.Await(req, positions, func() {
+	l.ingest.AwaitLSN(req, ask.Source, ask.Lsn, func() { // A scan names no LSN.
 		l.ingest.Flush(req, func() {
 			l.term.Barrier(req, func() { req.Reply(&wire.Reply{Result: &wire.Reply_Inspect{Inspect: digests(l.state, ask)}}) })
 		})

@@ -180,11 +180,11 @@ func TestATokenFromTheFutureHoldsUpNoOther(t *testing.T) {
 func TestBadQueriesAreRefused(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
-	for _, bad := range []string{"damaged", token.Encode(2, 1, s.home("ann").ID, 1), token.Encode(1, 1, 999, 1)} {
+	for _, bad := range []string{"damaged", token.Encode(2, 1, s.home("ann").ID, 0, 1), token.Encode(1, 1, 999, 0, 1)} {
 		orders.list(bad).gets(api.Error_INVALID)
 	}
 	orders.query(&api.QueryRequest{Cursor: "damaged"}).gets(api.Error_INVALID)
-	orders.list(token.Encode(1, 2, 999, 1<<40)).succeedsAtOnce() // Another table's says nothing here.
+	orders.list(token.Encode(1, 2, 999, 0, 1<<40)).succeedsAtOnce() // Another table's says nothing here.
 }
 
 func TestTheChangeLogIsTrimmedOnceEveryIndexHasIt(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-func (s *scenario) forged(id string) string { return token.Encode(1, 1, s.home(id).ID, 1<<40) }
+func (s *scenario) forged(id string) string { return token.Encode(1, 1, s.home(id).ID, 0, 1<<40) }
 
 func TestATokenFromTheFutureIsRefusedAtOnce(t *testing.T) {
 	s := begin(t)

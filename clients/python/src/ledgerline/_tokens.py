@@ -5,17 +5,20 @@ from collections.abc import Iterator
 
 from ._errors import Invalid
 
-_FORMAT = 1
+_FORMAT = 2
 _HEAD = 1 + 8  # the format and the cluster
 _CHECKSUM = 4
 
 
 class Positions:
-    """The highest LSN of each shard among some tokens of one cluster."""
+    """The highest LSN of each era of each shard among some tokens of one cluster.
+
+    No era stands for another, since a restore may have lost the end of any.
+    """
 
     def __init__(self) -> None:
         self._head = b""
-        self._lsns: dict[tuple[int, int], int] = {}
+        self._lsns: dict[tuple[int, int, int], int] = {}
 
     @property
     def cluster(self) -> str | None:
@@ -36,13 +39,13 @@ class Positions:
             raise Invalid("the tokens are from different clusters")
         self._head = body[:_HEAD]
         numbers = _read_varints(body[_HEAD:])
-        for table, shard, lsn in zip(numbers, numbers, numbers):
-            self._lsns[table, shard] = max(lsn, self._lsns.get((table, shard), 0))
+        for table, shard, era, lsn in zip(numbers, numbers, numbers, numbers):
+            self._lsns[table, shard, era] = max(lsn, self._lsns.get((table, shard, era), 0))
 
     def token(self) -> str:
         if not self._lsns:
             return ""
-        body = self._head + b"".join(_varint(n) for shard, lsn in sorted(self._lsns.items()) for n in (*shard, lsn))
+        body = self._head + b"".join(_varint(n) for era, lsn in sorted(self._lsns.items()) for n in (*era, lsn))
         return base64.urlsafe_b64encode(body + _crc32c(body)).decode().rstrip("=")
 
 

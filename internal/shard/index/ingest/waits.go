@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A wait whose request has been answered is dropped at the next tick, so open requests bound all the lists here.
@@ -56,7 +57,8 @@ type flush struct {
 	*wait
 }
 
-// Await calls done once the visible entries reflect some positions of the sources' logs, unless the request is answered first.
+// Await calls done once the visible entries reflect some tokens' positions, which are in the order of their shards.
+// The request may be answered first, and is refused if a position is of no write that its source has.
 func (in *Ingester) Await(req *shard.Request, positions []token.Position, done func()) {
 	if len(positions) == 0 {
 		if !req.Answered() {
@@ -64,15 +66,49 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 		}
 		return
 	}
-	w := &wait{req: req, sources: 1, done: done}
-	for _, at := range positions {
-		source, _ := in.state.Source(at.Shard)
-		in.awaitLSN(in.sources[source], at.LSN, w)
+	w := &wait{req: req, sources: 1, done: func() { in.checkEras(req, positions, done) }}
+	var highest api.LSN
+	for i, at := range positions {
+		if highest = max(highest, at.LSN); i+1 == len(positions) || positions[i+1].Shard != at.Shard {
+			in.awaitLSN(in.sourceAt(at.Shard), highest, w)
+			highest = 0
+		}
 	}
+	in.start(w)
+}
+
+// AwaitLSN calls done once the visible entries reflect a source up to an LSN, whatever its era.
+func (in *Ingester) AwaitLSN(req *shard.Request, source api.ShardID, lsn api.LSN, done func()) {
+	w := &wait{req: req, sources: 1, done: done}
+	in.awaitLSN(in.sourceAt(source), lsn, w)
+	in.start(w)
+}
+
+func (in *Ingester) sourceAt(id api.ShardID) *source {
+	position, _ := in.state.Source(id)
+	return in.sources[position]
+}
+
+// start lets a request's wait end, once all its sources have been added.
+func (in *Ingester) start(w *wait) {
 	if w.sources > 1 {
-		req.Late = func() *api.Error { return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand()) }
+		w.req.Late = func() *api.Error { return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand()) }
 	}
 	w.arrive()
+}
+
+// checkEras calls done if each of some visible positions is in the era that it names. If one is not, then either its write is
+// lost or this shard's changes are. Only the source knows which, and in the second case it never lets the shard catch up.
+func (in *Ingester) checkEras(req *shard.Request, positions []token.Position, done func()) {
+	for _, at := range positions {
+		if s := in.sourceAt(at.Shard); wire.EraOf(s.eras, at.LSN) != at.Era {
+			w := &wait{req: req, sources: 2, done: func() { req.Fail(token.NoSuchWrite(s.shard)) }}
+			in.awaitPresent(s, w)
+			in.start(w)
+			return
+		}
+	}
+	done()
 }
 
 // awaitLSN adds a source's LSN to a wait, unless it is visible already.
@@ -163,7 +199,7 @@ func (s *source) refuteWaits(last api.LSN, fetch uint64) {
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		refuted := w.lsn > last && w.fetchesSent < fetch
 		if refuted && w.req != nil {
-			w.req.Fail(api.Errorf(api.Error_INVALID, "a token names a write that shard %d does not have: pass tokens on exactly as writes returned them", s.shard))
+			w.req.Fail(token.NoSuchWrite(s.shard))
 		}
 		return refuted
 	})

@@ -18,7 +18,7 @@ const maxTokenBytes = 256 << 10
 // plan is a checked query, with the positions that its tokens name in this table.
 type plan struct {
 	*schema.Plan
-	// There is at most one for each source, so no query makes more waiters than there are sources.
+	// They are in the order of their shards, and there is at most one for each era of a source.
 	positions []token.Position
 	// roundBytes is the size past which a round of checks takes no further row.
 	roundBytes int
@@ -53,8 +53,19 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (plan,
 			p.positions = append(p.positions, at)
 		}
 	}
-	// Only each source's highest position counts.
-	slices.SortFunc(p.positions, func(a, b token.Position) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.LSN, a.LSN)) })
-	p.positions = slices.CompactFunc(p.positions, func(a, b token.Position) bool { return a.Shard == b.Shard })
+	// Only the highest position of each era counts.
+	slices.SortFunc(p.positions, func(a, b token.Position) int { return cmp.Or(token.Compare(a, b), cmp.Compare(b.LSN, a.LSN)) })
+	p.positions = slices.CompactFunc(p.positions, func(a, b token.Position) bool { return token.Compare(a, b) == 0 })
 	return p, nil
+}
+
+// latestOf returns the highest position that the tokens name in a source, or a zero one.
+func (p plan) latestOf(source api.ShardID) (latest token.Position) {
+	i, _ := slices.BinarySearchFunc(p.positions, token.Position{Shard: source}, token.Compare)
+	for ; i < len(p.positions) && p.positions[i].Shard == source; i++ {
+		if p.positions[i].LSN > latest.LSN {
+			latest = p.positions[i]
+		}
+	}
+	return latest
 }

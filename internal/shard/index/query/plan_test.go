@@ -24,7 +24,7 @@ func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testin
 	for lsn := range api.LSN(30_000) {
 		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 30_000 - lsn})
 	}
-	q := &api.QueryRequest{Match: record.Doc{}.With("v", record.Int(1)), Tokens: []string{token.Encode(0, 0, 2, 5), many.String()}}
+	q := &api.QueryRequest{Match: record.Doc{}.With("v", record.Int(1)), Tokens: []string{token.Encode(0, 0, 2, 0, 5), many.String()}}
 	p, err := newPlan(m.State, &topology.View{}, q)
 	if err != nil || !slices.Equal(p.positions, many.Positions[:1]) {
 		t.Errorf("%d positions, error %v", len(p.positions), err)

@@ -152,7 +152,7 @@ func (s *Server) Read(req *shard.Request) bool {
 	case s.relayable(p):
 		s.relay(req, q, p)
 	case s.state.Unique():
-		return s.lookUpHit(req, p.Plan)
+		return s.state.FitsEras(p.positions) && s.lookUpHit(req, p.Plan)
 	default:
 		return false
 	}
@@ -162,7 +162,12 @@ func (s *Server) Read(req *shard.Request) bool {
 // serveValue answers a query at its value's first bucket.
 func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	if s.state.Unique() {
-		s.lookUp(req, p.Plan) // A lookup is always current, so it need not wait for tokens.
+		// A lookup is always current, so it waits only for tokens that may be of lost writes.
+		if s.state.FitsEras(p.positions) {
+			s.lookUp(req, p.Plan)
+		} else {
+			s.entries.Await(req, p.positions, func() { s.lookUp(req, p.Plan) })
+		}
 		return
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))

@@ -17,6 +17,7 @@ import (
 // The first byte of each key in the space.
 const (
 	tablePrefix     = 'd' // → api.Table
+	eraPrefix       = 'b' // + source + the LSN before the era → wire.Era
 	entryPrefix     = 'e' // + entry key → see Entry
 	tombstonePrefix = 't' // + source + entry key → version
 )
@@ -126,6 +127,7 @@ func (m *Machine) adopt(table *api.Table) {
 	for i, r := range table.Ranges {
 		m.sources[r.Shard] = i
 	}
+	m.loadEras()
 }
 
 // applyFeed skips the changes that the checkpoint has passed. It refuses a feed that begins beyond it.
@@ -155,6 +157,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		m.saved.Checkpoints[source] = feed.Through
 		m.saved.Timelines[source] = cmp.Or(feed.Timeline, m.saved.Timelines[source])
 		m.forgetChunksReached(source)
+		m.noteEras(source, feed.Eras, checkpoint)
 	}
 	if m.resolved(source).Before(feed.Resolved) {
 		m.saved.ResolvedTerms[source] = feed.Resolved.Term

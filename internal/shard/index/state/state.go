@@ -36,6 +36,7 @@ type State struct {
 	saved   *wire.IndexState
 	claims  Intents
 	sources map[api.ShardID]int // by shard id
+	eras    [][]*wire.Era       // by source, up to its checkpoint
 
 	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.

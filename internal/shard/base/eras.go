@@ -1,0 +1,80 @@
+package base
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Clients hold the LSNs of changes that a restore may lose, as versions and in tokens. Nobody can tell a power cut from
+// a restore. So once two replicas have rebooted together, or one is given up, the shard begins an era before it takes a write.
+//
+//   - Its LSNs jump, so that no write gets the version of a lost one. The lost history may have jumped
+//     too, from the same place, so part of the jump is random.
+//   - The era has a random id, which tokens name. Within an era the history does not fork, so one position
+//     stands for all the earlier ones of its era. A token whose LSN is in another era than it names is of a lost write.
+//
+// Unlike a timeline, an era does not begin with each leader. So all are kept, and a session's token does not grow with elections.
+// The shard tells by the crash vector, as a unique index does (index/unique/vouch.go).
+
+const (
+	// skippedLSNs is more than a shard can have lost in one era.
+	skippedLSNs = 1 << 32
+	// randomLSNs leaves room for 200,000 eras below 2^53, up to which any reader of JSON keeps a version exact.
+	randomLSNs = 1 << 36
+)
+
+// vouchIfRebooted logs the crash vector if that has changed. A leader does so before any other command, and
+// steps down if two replicas reboot together, so no write comes between a loss and its era.
+func (l *leader) vouchIfRebooted() {
+	vector := l.term.CrashVector()
+	if l.vouching || len(vector) == 0 || slices.EqualFunc(vector, l.state.Vouched, (*wire.Incarnation).EqualVT) {
+		return
+	}
+	l.vouching = true
+	v := &wire.Vouch{Vector: vector}
+	if random := l.term.Rand(); l.term.MayHaveForgotten(l.state.Vouched) {
+		v.Era, v.Timeline, v.Skipped = random.Uint64()|1, l.timeline, api.LSN(skippedLSNs+random.Uint64N(randomLSNs))
+	}
+	l.propose(&wire.BaseCommand{Vouch: v}, func(any) { l.vouching = false })
+}
+
+func (m *machine) vouch(v *wire.Vouch) {
+	m.state.Vouched = v.Vector
+	if v.Era != 0 {
+		m.beginEra(v.Era, v.Timeline, v.Skipped)
+	}
+}
+
+// beginEraOfGiveUp needs no command. Every replica must give the era the same id, so that is a hash of where it begins.
+func (m *machine) beginEraOfGiveUp() {
+	origin := binary.BigEndian.AppendUint64(nil, m.timelineOf(m.state.Lsn))
+	origin = binary.BigEndian.AppendUint64(origin, uint64(m.state.Lsn))
+	id := xxhash.Sum64(origin) | 1
+	m.beginEra(id, id, skippedLSNs)
+}
+
+// beginEra puts the LSNs that it passes over into a timeline, which ends the one that may have lost changes.
+func (m *machine) beginEra(id, timeline uint64, skipped api.LSN) {
+	m.enterTimeline(timeline)
+	m.timelines.Eras = append(m.timelines.Eras, &wire.Era{Id: id, After: m.state.Lsn})
+	m.set([]byte{timelinesPrefix}, &m.timelines)
+	m.state.Lsn += skipped
+}
+
+// nameEras has a feed list the eras that begin within it.
+func (m *machine) nameEras(feed *wire.Feed) {
+	eras := m.timelines.Eras
+	for len(eras) > 0 && eras[len(eras)-1].After >= feed.Through {
+		eras = eras[:len(eras)-1]
+	}
+	first := len(eras)
+	for first > 0 && eras[first-1].After >= feed.After {
+		first--
+	}
+	feed.Eras = slices.Clip(eras[first:])
+}

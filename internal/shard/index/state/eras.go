@@ -1,0 +1,43 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A source begins an era whenever it may have lost changes (base/eras.go). The shard keeps them all, so that it can
+// judge a token without asking. They come with the feeds, and have keys of their own since they seldom change.
+
+// Eras returns those of a source that begin below its checkpoint, oldest first.
+func (s *State) Eras(source int) []*wire.Era { return slices.Clip(s.eras[source]) }
+
+// FitsEras reports whether some positions of the sources are each in the era that it names, as far as the logged eras show.
+func (s *State) FitsEras(positions []token.Position) bool {
+	return !slices.ContainsFunc(positions, func(at token.Position) bool { return wire.EraOf(s.eras[s.sources[at.Shard]], at.LSN) != at.Era })
+}
+
+// noteEras skips those that an earlier checkpoint had passed.
+func (m *Machine) noteEras(source int, eras []*wire.Era, checkpoint api.LSN) {
+	for _, e := range eras {
+		if e.After >= checkpoint {
+			key := binary.BigEndian.AppendUint32([]byte{eraPrefix}, uint32(source))
+			m.space.Set(binary.BigEndian.AppendUint64(key, uint64(e.After)), wire.Encode(e))
+			m.eras[source] = append(m.eras[source], e.CloneVT())
+		}
+	}
+}
+
+func (m *Machine) loadEras() {
+	m.eras = make([][]*wire.Era, len(m.Table.Ranges))
+	m.space.Scan([]byte{eraPrefix}, []byte{eraPrefix + 1}, false, func(key, value []byte) bool {
+		source, e := binary.BigEndian.Uint32(key[1:]), &wire.Era{}
+		wire.MustDecode(e, bytes.Clone(value))
+		m.eras[source] = append(m.eras[source], e)
+		return true
+	})
+}

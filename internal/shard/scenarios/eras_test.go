@@ -1,0 +1,122 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func powerCut(sh *shardtest.Shard) { sh.BackUp()() }
+
+// lostHistories runs a scenario whose lost writes do or do not follow a power cut, which makes their LSNs jump too.
+func lostHistories(t *testing.T, play func(t *testing.T, beforeLostWrites func(*scenario))) {
+	t.Run("plain", func(t *testing.T) { play(t, func(*scenario) {}) })
+	t.Run("after power cuts", func(t *testing.T) {
+		play(t, func(s *scenario) {
+			for range 20 { // So that the lost LSNs lie beyond the new ones.
+				powerCut(s.home("ann"))
+				s.Run(tick)
+			}
+		})
+	})
+}
+
+func TestALostChangeDoesNotPassForALaterWritesToken(t *testing.T) {
+	lostHistories(t, func(t *testing.T, beforeLostWrites func(*scenario)) {
+		s := begin(t)
+		x, ids := s.ready(openOrders()), s.neighbours("ann", 2)
+		restore := s.home("ann").BackUp()
+		beforeLostWrites(s)
+		s.put(ids[0], `"merchant":2,"open":true,"at":0`).succeeds()
+		s.Run(time.Second)
+
+		held := s.Hold(changes) // The index has yet to find out that it is ahead.
+		restore()
+		token := s.open(ids[1], 1).token()
+		x.list(token).gets(api.Error_NOT_CURRENT)
+		held.Release()
+		x.expectLost(true)
+		x.rebuild().finish().list(token).shows(ids[1])
+	})
+}
+
+func TestTheTokenOfALostWriteIsRefused(t *testing.T) {
+	lostHistories(t, func(t *testing.T, beforeLostWrites func(*scenario)) {
+		s := begin(t)
+		orders, emails, ids := s.ready(openOrders()), s.ready(unique("email")), s.neighbours("ann", 4)
+		kept := s.open(ids[0], 0).token()
+		s.Run(time.Second)
+		restores := []func(){s.home("ann").BackUp(), orders.shard().BackUp(), emails.shard().BackUp()}
+		beforeLostWrites(s)
+		lost := s.open(ids[1], 1).token()
+		for _, restore := range restores {
+			restore()
+		}
+
+		s.open(ids[2], 2).succeeds()
+		later := s.open(ids[3], 3).token()
+		for range 2 {
+			orders.list(kept, later).shows(ids[0], ids[2], ids[3])
+			orders.list(lost).gets(api.Error_INVALID)
+			orders.list(lost, later).gets(api.Error_INVALID)
+			s.Run(time.Second)
+			emails.query(&api.QueryRequest{Match: doc(`"email":"a@x"`), Tokens: []string{kept, later}}).shows()
+			emails.query(&api.QueryRequest{Match: doc(`"email":"a@x"`), Tokens: []string{lost}}).gets(api.Error_INVALID)
+			orders.shard().FailOver()
+			emails.shard().FailOver()
+		}
+	})
+}
+
+func TestTokensOutlastPowerCutsAndElections(t *testing.T) {
+	s := begin(t)
+	x, ids := s.ready(openOrders()), s.neighbours("ann", 6)
+	var tokens []string
+	for i, id := range ids {
+		tokens = append(tokens, s.open(id, i).token())
+		if i%2 == 0 {
+			powerCut(s.home(id))
+		} else {
+			s.home(id).FailOver()
+		}
+	}
+	x.list(tokens...).shows(ids...)
+	x = x.rebuild().finish()
+	s.Hold(changes) // A good token needs no word from its source.
+	x.list(tokens...).succeedsAtOnce().shows(ids...)
+}
+
+func TestTheVersionOfALostWriteIsNotGivenOutAgain(t *testing.T) {
+	for name, between := range map[string]func(*shardtest.Shard){"plain": func(*shardtest.Shard) {}, "after a power cut": powerCut} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.put("ann", `"n":1`).succeeds()
+			restore := s.home("ann").BackUp()
+			between(s.home("ann"))
+			lost := s.put("ann", `"n":2`).version()
+			restore()
+			version := s.put("ann", `"n":3`).version()
+			s.expect(version < 1<<38, "version %d leaves too few that JSON keeps exact", version)
+
+			stale := putOf("ann", `"n":4`)
+			stale.IfVersion = &lost
+			s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
+		})
+	}
+}
+
+func TestACheckOnReadDoesNotDropTheRowOfALostWritesToken(t *testing.T) {
+	s := begin(t)
+	x := s.ready(openOrders())
+	restore := s.home("ann").BackUp()
+	lost := s.open("ann", 1).token()
+	s.Run(tick)
+
+	s.Hold(changes) // The index has yet to find out that it is ahead.
+	restore()
+	s.Run(wire.SourceLeaseTime)
+	x.list(lost).gets(api.Error_INVALID)
+}

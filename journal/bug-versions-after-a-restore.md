@@ -1,0 +1,12 @@
+# After a restore, versions were given out again
+
+**How it showed.** A client read version 7 of a record. The shard was restored to before that, another write got version 7, and the client's `if_version: 7` overwrote it.
+
+**Cause.** A version is an LSN. Those jumped after a give-up, but not after a restore, which no node can tell from a power cut.
+
+**Fix.** They jump at every [era](bug-05-tokens-after-a-restore.md), by 2^32 and a random 36 bits more. No clock is used. If the lost history had no power cut, no version can come again.
+If it had one, a stale `if_version` succeeds with a chance of 2^-36. No rule can make that zero, since two boots from one backup differ only in their random numbers and their clocks.
+
+**Tests.** `TestTheVersionOfALostWriteIsNotGivenOutAgain`. The simulation demands it after each loss (`listing.go`), and its planted bug is `versions-given-again`.
+
+**Cost.** After the first power cut a version takes six bytes, and no longer fits in 32 bits. It stays below 2^53, and so exact in any reader of JSON, for over 200,000 power cuts.

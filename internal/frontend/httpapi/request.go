@@ -18,6 +18,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 	maxRefusedBytes = 32 << 10
 	// maxElements bounds the lists outside records, for three bytes of JSON can take a hundred once decoded.
 	maxElements = 8000
+	// maxLists is the most lists that a body has.
+	maxLists = 3
 )
 
 // target is what a request's path names.
@@ -105,6 +108,12 @@ func decode(r *http.Request, into any) error {
 		return nil
 	case string(bytes.TrimSpace(text)) == "null":
 		return invalid("the body must be a JSON object")
+	}
+	// A write's one list is of names, for which the charge for its bytes has room.
+	if !IsWrite(r) {
+		if err := limits.ReserveFields(r.Context(), min(bytes.Count(text, []byte(",")), maxLists*maxElements)); err != nil {
+			return err
+		}
 	}
 	return explain(json.Unmarshal(text, into, strictly))
 }

@@ -9,7 +9,10 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
@@ -22,6 +25,7 @@ const (
 	RequestBytes = 2 << 10
 	// fieldBytes is what a field can take once it is decoded.
 	fieldBytes = 128
+	freeFields = 64
 	// MaxFields bounds the work of decoding a message. A query with a token for each of the most shards is within it.
 	MaxFields = 8192
 
@@ -69,20 +73,37 @@ func NoMemory() *api.Error {
 	return Overloaded("this caller's requests and unread replies have taken its share of the node's memory")
 }
 
-// CheckSize refuses a request that has too many bytes or fields.
-func CheckSize(size, fields int) *api.Error {
-	switch {
-	case size > MaxRequestBytes:
+// CheckSize refuses a request that has too many bytes.
+func CheckSize(size int) *api.Error {
+	if size > MaxRequestBytes {
 		return api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", size)
-	case fields > MaxFields:
-		return TooManyFields()
 	}
 	return nil
 }
 
-// TooManyFields refuses a request that has more than MaxFields.
-func TooManyFields() *api.Error {
-	return api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", MaxFields)
+// CountFields refuses a serialized request that has more than MaxFields, or whose fields cannot be counted.
+func CountFields(data []byte, of protoreflect.MessageDescriptor) (int, *api.Error) {
+	switch fields, err := grpcutil.CountFields(data, of, MaxFields); {
+	case err != nil:
+		return 0, Malformed(err)
+	case fields > MaxFields:
+		return 0, api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", MaxFields)
+	default:
+		return fields, nil
+	}
+}
+
+// ReserveFields charges a call for a request of so many fields, before that is decoded. CallBytes has room for a few.
+func ReserveFields(ctx context.Context, fields int) *api.Error {
+	if fields > freeFields && !ReservationOf(ctx).Grow(fields*fieldBytes) {
+		return NoMemory()
+	}
+	return nil
+}
+
+// Malformed refuses a request that is not protobuf.
+func Malformed(err error) *api.Error {
+	return api.Errorf(api.Error_INVALID, "the request is malformed protobuf: %v", err)
 }
 
 // Overloaded refuses a call that may be sent again soon.

@@ -90,7 +90,7 @@ func (r *reader) read() error {
 
 // screen refuses a large message by its size alone, or reserves room for it.
 func (r *reader) screen(size int, start []byte) bool {
-	err := limits.CheckSize(size, 0)
+	err := limits.CheckSize(size)
 	if err == nil && !r.buffered.Grow(size) {
 		err = limits.NoMemory()
 	}

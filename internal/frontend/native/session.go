@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
-	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -118,12 +117,12 @@ func (s *session) releaseUnsent(written int) (released int) {
 // receive takes a serialized request, and keeps it: shards point into it. It returns an error if that is malformed.
 func (s *session) receive(message []byte) error {
 	s.batchRead++
-	fields := 0
-	if len(message) > uncountedBytes {
-		fields = grpcutil.CountFields(message, nativeRequest, limits.MaxFields)
+	fields, refusal := 0, limits.CheckSize(len(message))
+	if refusal == nil && len(message) > uncountedBytes {
+		fields, refusal = limits.CountFields(message, nativeRequest)
 	}
-	if err := limits.CheckSize(len(message), fields); err != nil {
-		s.turnAway(idOf(message), len(message), err)
+	if refusal != nil {
+		s.turnAway(idOf(message), len(message), refusal)
 		return nil
 	}
 	native := &api.NativeRequest{}

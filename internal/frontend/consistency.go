@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -22,17 +23,9 @@ func (a admin) CheckReplicas(ctx context.Context, req *api.CheckReplicasRequest)
 	if b.Host.View().Shard(req.Shard) == nil {
 		return nil, gone
 	}
-	replies := make(chan *wire.Reply, 1)
-	b.Host.Call(req.Shard, &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: req}}, checkTimeout, func(r *wire.Reply) { replies <- r })
-	select {
-	case reply := <-replies:
-		if reply.Error.GetCode() == api.Error_SHARD_GONE {
-			return nil, gone
-		} else if reply.Error != nil {
-			return nil, reply.Error
-		}
-		return reply.GetCheckReplicas(), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	reply, err := onBehalf{b.Host, ctx}.ask(req.Shard, &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: req}}, checkTimeout)
+	if e, _ := errors.AsType[*api.Error](err); e.GetCode() == api.Error_SHARD_GONE {
+		return nil, gone
 	}
+	return reply.GetCheckReplicas(), err
 }

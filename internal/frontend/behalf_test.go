@@ -1,0 +1,63 @@
+package frontend
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+type heldCall struct {
+	client shardrpc.Parent
+	req    *wire.Request
+	done   func(*wire.Reply)
+}
+
+// callingHost gives its calls to the test.
+type callingHost struct {
+	heldHost
+	calls chan heldCall
+}
+
+func (*callingHost) View() *topology.View {
+	return new(topology.View).Apply(&api.Delta{
+		Cluster: 7, Version: 1, Shards: []*api.Shard{{Id: 2, Table: 1}},
+		Tables: []*api.Table{{Id: 1, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}}, Indexes: []*api.Index{{Name: "x", Build: 1, Ranges: []*api.Range{{Shard: 3}}}}}},
+	})
+}
+
+func (h *callingHost) Call(_ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+	h.calls <- heldCall{nil, req, done}
+}
+
+func (h *callingHost) CallFor(client shardrpc.Parent, _ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+	h.calls <- heldCall{client, req, done}
+}
+
+func TestAdministrativeCallsNameTheirAccountAndEndWithTheirCaller(t *testing.T) {
+	s, conn := startServer(t)
+	host := &callingHost{calls: make(chan heldCall, 1)}
+	s.Attach(Backend{Host: host})
+	for method, req := range map[string]any{
+		api.Admin_Alter_FullMethodName:         &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: "t"}},
+		api.Admin_Catalog_FullMethodName:       &api.CatalogRequest{Fresh: true},
+		api.Admin_IndexStatus_FullMethodName:   &api.IndexName{Table: "t", Index: "x"},
+		api.Admin_CheckReplicas_FullMethodName: &api.CheckReplicasRequest{Shard: 2},
+		api.Admin_Verify_FullMethodName:        &api.VerifyRequest{Table: "t", Build: 1, Shard: 3},
+	} {
+		ctx, hangUp := context.WithCancel(t.Context())
+		go func() { _ = conn.Invoke(ctx, method, req, &api.Delta{}) }()
+		call := <-host.calls
+		if call.req.Account != uint64(loopback) || call.client == nil || call.client.Abandoned() {
+			t.Fatalf("%s is made for account %d and client %v", method, call.req.Account, call.client)
+		}
+		hangUp()
+		eventually(t, method+" to be abandoned", call.client.Abandoned)
+		call.done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled")})
+		awaitNothingHeld(t, s)
+	}
+}

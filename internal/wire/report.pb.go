@@ -49,9 +49,11 @@ type Report struct {
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
 	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
-	Load          *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Load *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	// The nodes whose replicas have been copied more slowly than the shard is written, and have not caught up since.
+	CopiedTooSlowly []api.NodeID `protobuf:"varint,53,rep,packed,name=copied_too_slowly,json=copiedTooSlowly,proto3" json:"copied_too_slowly,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -173,6 +175,13 @@ func (x *Report) GetLoad() uint32 {
 		return *x.Load
 	}
 	return 0
+}
+
+func (x *Report) GetCopiedTooSlowly() []api.NodeID {
+	if x != nil {
+		return x.CopiedTooSlowly
+	}
+	return nil
 }
 
 type BaseReport struct {
@@ -442,7 +451,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc1\x04\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xf9\x04\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -458,7 +467,9 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
 	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x17\n" +
-	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
+	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x126\n" +
+	"\x11copied_too_slowly\x185 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x0fcopiedTooSlowlyB\a\n" +
 	"\x05_load\"\xee\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +

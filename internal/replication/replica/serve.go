@@ -101,6 +101,12 @@ func (t *term) serve(req *shard.Request) {
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
+	case *wire.Request_Write:
+		if t.snapshots.HoldsWrites() {
+			req.Fail(shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard))
+			return
+		}
+		t.leader.Serve(req)
 	default:
 		t.leader.Serve(req)
 	}

@@ -17,16 +17,19 @@ import (
 // entries into a catch-up log, until the follower has caught up. Raft sees it as the start of the log.
 //
 // Each byte of the snapshot that the follower takes earns it room in that log. So the log is
-// bounded by the shard's size, and only a follower that is far slower than the writes runs out of
-// room. That one could not have kept up afterwards either.
+// bounded by the shard's size, and only a follower that is slower than the writes runs out of
+// room. Its copy then starts again, and that time the writes wait for it (pace.go).
 //
 // Nothing durable names a catch-up log's space. A crash leaves an orphan, which the next start deletes.
 
 const (
-	roomPerByteSent = 2
+	// The room that a byte earns. With the less, a log and its shard together stay under twice the shard's size.
+	// A shard that takes no writes from clients cannot slow them, and so needs the more.
+	roomIfPaceable, roomOtherwise = 0.75, 2
 	// Each range delete costs the engine's readers a little.
 	trimInterval = time.Second
 	commitBytes  = 24 << 10
+	keyBytes     = 8
 	headerBytes  = 17
 )
 
@@ -40,8 +43,11 @@ type CatchUpLog struct {
 	base       uint64
 	start, end uint64 // in the bytes ever added
 	room       uint64
+	beganAt    time.Duration
 	trimmedAt  time.Duration
 	value      []byte
+	// pace is nil unless writes are refused while the log is out of room.
+	pace *pace
 }
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
@@ -70,7 +76,7 @@ func (l *CatchUpLog) Entries(lo, hi, maxSize uint64) (entries []*raftpb.Entry) {
 }
 
 func (l *CatchUpLog) add(e *raftpb.Entry) {
-	l.end += uint64(len(e.Data))
+	l.end += keyBytes + headerBytes + uint64(len(e.Data))
 	l.value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.value[:0], l.end), e.GetTerm())
 	l.value = append(append(l.value, byte(e.GetType())), e.Data...)
 	l.space.Set(entryKey(e.GetIndex()), l.value)
@@ -79,9 +85,27 @@ func (l *CatchUpLog) add(e *raftpb.Entry) {
 	}
 }
 
-func (l *CatchUpLog) trim(base uint64) {
+func (l *CatchUpLog) trim(base uint64, now time.Duration) {
 	l.space.DeleteRange(entryKey(l.base), entryKey(base))
-	l.base, l.start = base, binary.BigEndian.Uint64(l.space.Get(entryKey(base)))
+	start := binary.BigEndian.Uint64(l.space.Get(entryKey(base)))
+	if l.pace != nil {
+		// Writes get half of what has been freed, so that the follower gains on them.
+		half := (start - l.start) / 2
+		l.room -= min(l.room, half)
+		l.pace.pay(half, now)
+	}
+	l.base, l.start, l.trimmedAt = base, start, now
+}
+
+// earn gives a log room for some bytes of the snapshot that its follower has taken.
+func (s *Sender) earn(log *CatchUpLog, taken int) {
+	room := uint64(roomOtherwise * taken)
+	if s.paceable {
+		room = uint64(roomIfPaceable * float64(taken))
+	}
+	if log.room += room; log.pace != nil {
+		log.pace.pay(room, s.site.Lane.Now())
+	}
 }
 
 func (l *CatchUpLog) fits() bool { return l.end-l.start <= l.room }
@@ -89,7 +113,7 @@ func (l *CatchUpLog) fits() bool { return l.end-l.start <= l.room }
 // Keeps reports whether a follower's entries are safe if the node's log drops them.
 func (s *Sender) Keeps(follower api.ReplicaID) bool {
 	log := s.logFor(follower)
-	return log != nil && log.fits()
+	return log != nil && (log.fits() || log.pace != nil)
 }
 
 // LongestLog returns the catch-up log that reaches furthest back, or nil if none reaches further than the node's log.
@@ -105,7 +129,8 @@ func (s *Sender) LongestLog() (longest *CatchUpLog) {
 
 func (s *Sender) beginLog(to api.ReplicaID, index uint64, term api.Term) *CatchUpLog {
 	s.endLog(s.logFor(to))
-	log := &CatchUpLog{to: to, spaceID: s.site.NewSpace(), base: index, trimmedAt: s.site.Lane.Now()}
+	now := s.site.Lane.Now()
+	log := &CatchUpLog{to: to, spaceID: s.site.NewSpace(), base: index, beganAt: now, trimmedAt: now, pace: s.beginPace(to, now)}
 	log.space = s.site.Engine.Space(log.spaceID)
 	log.add(&raftpb.Entry{Index: &index, Term: new(uint64(term))})
 	s.logs = append(s.logs, log)
@@ -115,6 +140,7 @@ func (s *Sender) beginLog(to api.ReplicaID, index uint64, term api.Term) *CatchU
 func (s *Sender) endLog(log *CatchUpLog) {
 	if at := slices.Index(s.logs, log); at >= 0 {
 		s.logs = slices.Delete(s.logs, at, at+1)
+		log.endPace(s.site.Lane.Now())
 		log.space.Close()
 		s.site.DropSpace(log.spaceID)
 	}
@@ -130,12 +156,15 @@ func (s *Sender) logFor(follower api.ReplicaID) *CatchUpLog {
 // tickLog trims a log behind its follower, and ends it once that has caught up, stalls, or runs out of room.
 func (s *Sender) tickLog(log *CatchUpLog, now time.Duration) {
 	tr, match, first := s.transferTo(log.to), s.leader.Match(log.to), s.leader.FirstIndex()
-	if tr == nil && match > log.base && now-log.trimmedAt >= trimInterval {
-		log.trim(match)
-		log.trimmedAt = now
+	if tr == nil && match > log.base && (now-log.trimmedAt >= trimInterval || log.holdsWrites()) {
+		log.trim(match, now)
+	}
+	if log.holdsWrites() && (now > log.pace.paidUntil || !s.leader.Alive(log.to)) {
+		log.endPace(now)
 	}
 	switch {
-	case !log.fits() && log.base+1 < first:
+	case !s.Keeps(log.to) && log.base+1 < first:
+		s.noteTooSlow(log, now)
 		s.leader.SnapshotTooSlow(log.to)
 		s.endLog(log)
 		if tr != nil {

@@ -24,6 +24,7 @@ type Leader interface {
 	// Match returns the last applied entry that a follower is known to have.
 	Match(follower api.ReplicaID) uint64
 	CaughtUp(follower api.ReplicaID) bool
+	Alive(follower api.ReplicaID) bool
 	// FirstIndex returns the oldest entry of the node's log.
 	FirstIndex() uint64
 }
@@ -34,6 +35,8 @@ type Sender struct {
 	leader    Leader
 	transfers []*transfer
 	logs      []*CatchUpLog
+	paces     []*pace
+	paceable  bool
 }
 
 // A transfer's first chunk has only the position, and its answer tells how far the follower's keys go. Up to there the
@@ -72,8 +75,10 @@ type outgoing struct {
 
 func (o *outgoing) digests() bool { return o.withheld != nil }
 
-// NewSender makes a sender that has nothing to send yet.
-func NewSender(site *Site, leader Leader) *Sender { return &Sender{site: site, leader: leader} }
+// NewSender makes a sender that has nothing to send yet. Paceable says that the shard's entries come from writes which heed HoldsWrites.
+func NewSender(site *Site, leader Leader, paceable bool) *Sender {
+	return &Sender{site: site, leader: leader, paceable: paceable}
+}
 
 // Begin sends a state, which it will close, in place of any that is on its way to that follower.
 // The state is as of the given entry, and every later one must be passed to Applied.
@@ -107,6 +112,9 @@ func (s *Sender) Acked(ack *wire.SnapshotAck) {
 	case ack.Refused:
 		s.fail(tr)
 	case tr.sent[at].Last:
+		for _, o := range tr.sent {
+			s.earn(tr.log, o.size)
+		}
 		s.leader.SnapshotEnded(tr.to, true)
 		s.end(tr)
 	default:
@@ -130,6 +138,7 @@ func (tr *transfer) adjustWindow(took time.Duration) {
 }
 
 func (s *Sender) followUp(tr *transfer, o *outgoing) {
+	s.earn(tr.log, o.size)
 	if o.Sequence == 0 {
 		tr.heldThrough = o.ack.HeldThrough
 	}
@@ -156,6 +165,7 @@ func (s *Sender) Tick(now time.Duration) {
 	for _, log := range slices.Clone(s.logs) {
 		s.tickLog(log, now)
 	}
+	s.tickPaces(now)
 }
 
 // Sending reports whether a snapshot is on its way to a follower.
@@ -190,9 +200,6 @@ func (s *Sender) readAhead(tr *transfer) {
 		if tr.ended {
 			tr.state.Close()
 			return
-		}
-		for _, o := range chunks {
-			tr.log.room += roomPerByteSent * uint64(o.size)
 		}
 		tr.ahead = append(tr.ahead, chunks...)
 		s.sendNext(tr)

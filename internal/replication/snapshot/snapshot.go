@@ -15,6 +15,7 @@
 //	receive.go  the follower's side
 //	block.go    reading, comparing and writing a range of keys
 //	catchup.go  the entries that follow a snapshot
+//	pace.go     slowing a shard's writes for a follower that they outrun
 package snapshot
 
 import (

@@ -226,7 +226,8 @@ type Error struct {
 	LagMs *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// With NOT_LEADER: this node is sick or cut off, so it is unlikely to lead any other shard either.
 	Avoid bool `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
-	// If a write is refused for the time in its request id: the cluster's, in milliseconds since 1970.
+	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
+	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -853,7 +853,7 @@ type Epoch struct {
 	Minutes uint32                 `protobuf:"varint,2,opt,name=minutes,proto3" json:"minutes,omitempty"`
 	Records uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The times in its request ids.
-	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans         []*api.TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,64 +909,11 @@ func (x *Epoch) GetRecords() uint64 {
 	return 0
 }
 
-func (x *Epoch) GetSpans() []*TimeSpan {
+func (x *Epoch) GetSpans() []*api.TimeSpan {
 	if x != nil {
 		return x.Spans
 	}
 	return nil
-}
-
-// TimeSpan has both of its ends, which are in milliseconds since 1970.
-type TimeSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeSpan) Reset() {
-	*x = TimeSpan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeSpan) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeSpan) ProtoMessage() {}
-
-func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
-func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *TimeSpan) GetFirst() int64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *TimeSpan) GetLast() int64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
 }
 
 type BaseState struct {
@@ -988,14 +935,14 @@ type BaseState struct {
 	// How many records have a patch.
 	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
 	// The times in the request ids of all results that have expired.
-	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired       []*api.TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +954,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +967,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1100,7 +1047,7 @@ func (x *BaseState) GetPatches() uint64 {
 	return 0
 }
 
-func (x *BaseState) GetExpired() []*TimeSpan {
+func (x *BaseState) GetExpired() []*api.TimeSpan {
 	if x != nil {
 		return x.Expired
 	}
@@ -1182,15 +1129,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\breceipts\x18\a \x03(\x04R\breceipts\">\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
-	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\x84\x01\n" +
+	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\"\x82\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
-	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
-	"\bTimeSpan\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xb5\x03\n" +
+	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xb3\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1203,8 +1147,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12#\n" +
 	"\brevealed\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
-	"\apatches\x18\x14 \x01(\x04R\apatches\x123\n" +
-	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\apatches\x18\x14 \x01(\x04R\apatches\x121\n" +
+	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -1219,7 +1163,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1232,33 +1176,33 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Scan)(nil),              // 8: ledgerline.wire.Scan
 	(*Timelines)(nil),         // 9: ledgerline.wire.Timelines
 	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
-	(*TimeSpan)(nil),          // 11: ledgerline.wire.TimeSpan
-	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 16: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
+	(*BaseState)(nil),         // 11: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 12: ledgerline.v1.Table
+	(*Attempt)(nil),           // 13: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 14: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 15: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 16: ledgerline.v1.Unindexable
+	(*api.TimeSpan)(nil),      // 17: ledgerline.v1.TimeSpan
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	12, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	8,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	14, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	13, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	5,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	14, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	15, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	3,  // 8: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
 	5,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	15, // 11: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	17, // 12: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	11, // 13: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 14: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	15, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	14, // 11: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	16, // 12: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	17, // 13: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	13, // 14: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
 	8,  // 15: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
 	10, // 16: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	11, // 17: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	17, // 17: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1278,7 +1222,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

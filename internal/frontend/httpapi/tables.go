@@ -15,7 +15,7 @@ import (
 type change struct {
 	common
 	RequestID string `json:"request_id"`
-	// Retry is taken so that callers can treat a change as they do a write. The id is all that the catalog needs.
+	// Retry says that an earlier try may have arrived, as it does of a write.
 	Retry bool `json:"retry"`
 }
 
@@ -84,8 +84,8 @@ func (s server) alter(ctx context.Context, c change, req *api.AlterRequest) (don
 	if err == nil {
 		return done{}, nil
 	}
-	// A catalog that did not answer in time may still have logged the change.
-	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE {
+	// A catalog that did not answer in time may still have logged the change. So may one that refuses the time in a retry's id.
+	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE || c.Retry && e.ClusterTimeMs != 0 {
 		return done{}, api.AlterUnknown(e)
 	}
 	return done{}, err

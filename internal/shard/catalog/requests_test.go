@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,5 +70,93 @@ func TestADropWhoseIDHasBeenForgottenTakesNoLaterTable(t *testing.T) {
 	}
 	if err := w.ask(drop).Error; err.GetCode() != api.Error_INVALID || w.orders() == nil {
 		t.Fatalf("the late drop got %v", err)
+	}
+}
+
+func drawnAt(at time.Time, req *wire.CatalogRequest) *wire.CatalogRequest {
+	req.GetAlter().RequestMs = at.UnixMilli()
+	return req
+}
+
+func (w *world) wall() time.Time { return env{w}.Wall() }
+
+// flood has every outcome forgotten, and some of its own too. Its ids cover the present and the next 55 s.
+func (w *world) flood(change func() *wire.CatalogRequest) {
+	for n := range time.Duration(maxOutcomes + 100) {
+		w.send(drawnAt(w.wall().Add(n%2*55*time.Second), change()))
+	}
+	w.run(time.Second)
+}
+
+func (w *world) createKey(name string) *wire.CatalogRequest {
+	hash := sha256.Sum256(fmt.Append(nil, w.rng.Uint64()))
+	key := &api.APIKey{Name: name, Hash: hash[:], Grants: []*api.Grant{{Table: "scratch", Right: api.Grant_ADMIN}}}
+	return drawnAt(w.wall(), w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}))
+}
+
+func (w *world) revokeKey(name string) *wire.CatalogRequest {
+	return drawnAt(w.wall(), w.request(&api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: name}}))
+}
+
+func TestATablesAdminHasNobodyElsesChangeRefused(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createKey("stolen"))
+	w.flood(func() *wire.CatalogRequest { return w.dropTable("scratch") })
+	w.do(w.revokeKey("stolen"))
+	w.do(w.createKey("next"))
+	w.do(drawnAt(w.wall(), w.createTable("orders", 1)))
+}
+
+func TestAKeyIsRevokedOnceWhateverAnAdminOfTheClusterDoes(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createKey("stolen"))
+	w.flood(func() *wire.CatalogRequest { return w.revokeKey("none") })
+	w.failOver()
+	revoke := w.revokeKey("stolen")
+	w.do(revoke)
+
+	create := w.createKey("stolen")
+	w.do(drawnAt(time.UnixMilli(w.ask(create).Error.GetClusterTimeMs()), create))
+	w.flood(func() *wire.CatalogRequest { return w.dropTable("scratch") })
+	w.refused(w.ask(revoke).Error, api.Error_INVALID)
+	if apiKeyNamed(w.view(), "stolen") == nil {
+		t.Error("a late revocation took the next key of its name")
+	}
+}
+
+func TestAChangeByClocksThatWereAheadStopsNoLaterOne(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, fast := range []time.Duration{5 * time.Hour, 10 * year} {
+		w := newWorld(t, 3)
+		w.clockError = fast
+		create := drawnAt(w.wall(), w.createTable("orders", 1))
+		w.do(create)
+		w.clockError = 0
+		for range maxOutcomes {
+			w.send(drawnAt(w.wall(), w.createTable("orders", 1)))
+		}
+		w.run(time.Second)
+		w.do(drawnAt(w.wall(), w.dropTable("orders")))
+		w.clockError = fast
+		w.refused(w.ask(create).Error, api.Error_INVALID)
+	}
+}
+
+func TestARefusedChangeIsToldATimeThatWillDo(t *testing.T) {
+	w := newWorld(t, 3)
+	start := w.wall()
+	for w.clockError = 0; w.clockError < time.Hour; w.clockError += 30 * time.Second {
+		w.send(drawnAt(w.wall(), w.dropTable("orders")))
+	}
+	w.clockError = 0
+	w.flood(func() *wire.CatalogRequest { return w.dropTable("scratch") })
+	for _, at := range []time.Time{w.wall(), start.Add(2 * time.Hour)} {
+		create := drawnAt(at, w.createTable("orders", 1))
+		checked := w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_CheckId{CheckId: create.GetAlter()}}).Error
+		refusal := w.ask(create).Error
+		if !checked.EqualVT(refusal) || refusal.GetClusterTimeMs() == 0 {
+			t.Fatalf("the check got %v, and the change %v", checked, refusal)
+		}
+		w.do(drawnAt(time.UnixMilli(refusal.ClusterTimeMs), create))
 	}
 }

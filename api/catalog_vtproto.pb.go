@@ -237,7 +237,6 @@ func (m *Table) CloneVT() *Table {
 	r.Name = m.Name
 	r.Replicas = m.Replicas
 	r.Dropping = m.Dropping
-	r.RequestsAfterMs = m.RequestsAfterMs
 	r.Version = m.Version
 	if rhs := m.Key; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -257,6 +256,13 @@ func (m *Table) CloneVT() *Table {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Indexes = tmpContainer
+	}
+	if rhs := m.TakenIds; rhs != nil {
+		tmpContainer := make([]*TimeSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TakenIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -906,8 +912,22 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.Replicas != that.Replicas {
 		return false
 	}
-	if this.RequestsAfterMs != that.RequestsAfterMs {
+	if len(this.TakenIds) != len(that.TakenIds) {
 		return false
+	}
+	for i, vx := range this.TakenIds {
+		vy := that.TakenIds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeSpan{}
+			}
+			if q == nil {
+				q = &TimeSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1892,12 +1912,19 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RequestsAfterMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsAfterMs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
+	if len(m.TakenIds) > 0 {
+		for iNdEx := len(m.TakenIds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TakenIds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
@@ -2862,8 +2889,11 @@ func (m *Table) SizeVT() (n int) {
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
-	if m.RequestsAfterMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestsAfterMs))
+	if len(m.TakenIds) > 0 {
+		for _, e := range m.TakenIds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4902,10 +4932,10 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestsAfterMs", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenIds", wireType)
 			}
-			m.RequestsAfterMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4915,11 +4945,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RequestsAfterMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TakenIds = append(m.TakenIds, &TimeSpan{})
+			if err := m.TakenIds[len(m.TakenIds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

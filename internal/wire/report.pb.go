@@ -185,8 +185,8 @@ type BaseReport struct {
 	Scans        []*ScanReport `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
 	// How many results of writes are kept under their request ids.
 	IdempotencyRecords uint64 `protobuf:"varint,5,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
-	// Once it has logged that its table is being dropped: the latest time in any request id that it has decided.
-	LastRequestMs int64 `protobuf:"varint,12,opt,name=last_request_ms,json=lastRequestMs,proto3" json:"last_request_ms,omitempty"`
+	// Once it has logged that its table is being dropped: the times in the request ids that it has decided.
+	TakenIds      []*api.TimeSpan `protobuf:"bytes,12,rep,name=taken_ids,json=takenIds,proto3" json:"taken_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,11 +256,11 @@ func (x *BaseReport) GetIdempotencyRecords() uint64 {
 	return 0
 }
 
-func (x *BaseReport) GetLastRequestMs() int64 {
+func (x *BaseReport) GetTakenIds() []*api.TimeSpan {
 	if x != nil {
-		return x.LastRequestMs
+		return x.TakenIds
 	}
-	return 0
+	return nil
 }
 
 type ScanReport struct {
@@ -459,15 +459,15 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
 	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x17\n" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
-	"\x05_load\"\xee\x01\n" +
+	"\x05_load\"\xfc\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x1b\n" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
-	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x12&\n" +
-	"\x0flast_request_ms\x18\f \x01(\x03R\rlastRequestMs\"\x95\x01\n" +
+	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x124\n" +
+	"\ttaken_ids\x18\f \x03(\v2\x17.ledgerline.v1.TimeSpanR\btakenIds\"\x95\x01\n" +
 	"\n" +
 	"ScanReport\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
@@ -506,23 +506,25 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
 	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
 	(*api.Consistency)(nil), // 4: ledgerline.v1.Consistency
-	(*api.Unindexable)(nil), // 5: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 6: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
+	(*api.TimeSpan)(nil),    // 5: ledgerline.v1.TimeSpan
+	(*api.Unindexable)(nil), // 6: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 7: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 8: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1, // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
 	3, // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
 	4, // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
 	2, // 3: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	5, // 4: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	6, // 5: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	7, // 6: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 4: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
+	6, // 5: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	7, // 6: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	8, // 7: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

@@ -141,6 +141,11 @@ class ClientTest(unittest.TestCase):
                 self.table.put({"id": 2}, request_id=ledgerline.new_request_id())
         self.assertRaisesRegex(ledgerline.Invalid, "version 7", self.table.put, {"id": 2}, request_id="order-2")
 
+    def test_a_clock_that_is_ahead_fails_no_change(self) -> None:
+        with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
+            self.connect(ADDRESSES).table("ahead").create(["id"], shards=1)
+            self.connect(ADDRESSES).table("ahead").drop()
+
     def test_a_write_that_was_never_sent_is_not_in_doubt(self) -> None:
         with losing_replies(0) as closed:
             pass

@@ -25,17 +25,17 @@ func (p *process) Wall() time.Time    { return p.trueTime().Add(p.machine.wallEr
 func (w *world) trueTime() time.Time { return time.Unix(1e9, 0).Add(w.now) }
 
 func (w *world) wrongClocks() bool {
-	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wallError != 0 })
+	return w.misled || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.wallError != 0 })
 }
 
 // callersTime is the true time, or the median of the machines that run if that is earlier.
-// A caller that is ahead of most machines is refused, whoever is right.
+// A caller that is ahead of most machines is refused, whoever is right, and then goes by the time that it is told.
 func (w *world) callersTime() time.Time {
 	var walls []time.Time
 	for _, p := range w.processes() {
 		walls = append(walls, p.Wall())
 	}
-	if len(walls) == 0 || clustertime.Median(walls).After(w.trueTime()) {
+	if len(walls) == 0 || !w.misled && clustertime.Median(walls).After(w.trueTime()) {
 		return w.trueTime()
 	}
 	return clustertime.Median(walls)
@@ -67,7 +67,11 @@ func (m *machine) suspend(d time.Duration) {
 }
 
 func (m *machine) jumpClock() {
-	by := oneOf[time.Duration](m.schedule, -1, 1) * m.upTo(oneOf(m.schedule, 10*time.Second, 24*time.Hour))
+	m.jumpClockBy(oneOf[time.Duration](m.schedule, -1, 1) * m.upTo(oneOf(m.schedule, 10*time.Second, 24*time.Hour)))
+}
+
+func (m *machine) jumpClockBy(by time.Duration) {
 	m.note("the wall clock of %s jumps by %v", m, by)
 	m.wallError += by
+	m.slowest = max(m.slowest, -m.wallError)
 }

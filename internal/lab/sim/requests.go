@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,7 +35,25 @@ func idOf(req *api.WriteRequest) writeID {
 	return writeID{string(req.RequestId), schema.Fingerprint(req)}
 }
 
+type sentID struct {
+	drawn time.Time
+	at    time.Duration
+}
+
+func timeIn(req *api.WriteRequest) time.Time {
+	return time.UnixMilli(must(schema.ParseRequestID(req.RequestId)).Millis())
+}
+
+// sentBefore reports whether an id of some time, or of a later one, had been sent by an instant.
+func (w *world) sentBefore(at time.Duration, drawn time.Time) bool {
+	i := slices.IndexFunc(w.sentIDs, func(s sentID) bool { return !s.drawn.Before(drawn) })
+	return i >= 0 && w.sentIDs[i].at <= at
+}
+
 func (c *client) noteSent(try *api.WriteRequest) {
+	if n := len(c.sentIDs); n == 0 || timeIn(try).After(c.sentIDs[n-1].drawn) {
+		c.sentIDs = append(c.sentIDs, sentID{timeIn(try), c.now})
+	}
 	if _, known := c.firstRetry[idOf(try)]; try.Retry && !known {
 		c.firstRetry[idOf(try)] = c.now
 	}
@@ -64,17 +84,19 @@ func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.
 
 // mayBeUntimely reports whether a shard can have had the reason that it gives to refuse the time in a request id.
 func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
-	drawn := time.UnixMilli(must(schema.ParseRequestID(req.RequestId)).Millis())
+	drawn := timeIn(req)
 	switch {
 	case strings.Contains(reason, "is ahead"):
 		// A node goes by its own clock until the catalog has told it the others', as it has by the audit.
-		return drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit
+		aheadOfSome := drawn.Sub(c.trueTime().Add(-c.slowest)) > schema.MaxClockLead/2
+		return aheadOfSome && (drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit)
 	case strings.Contains(reason, "created again"):
 		return req.Table == trials && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
 	// Where results are kept for seconds, they still outlast the ids that callers have just drawn.
 	fresh := c.trueTime().Sub(drawn) < min(c.retention/2, schema.MaxClockLead) && !c.wrongClocks()
-	return c.retention > 0 && !fresh || c.now > 10*time.Minute
+	kept := cmp.Or(c.retention, 10*time.Minute) * 100 / (100 + maxDrift)
+	return c.sentBefore(c.now-kept, drawn) && (c.retention > 0 && !fresh || c.now > 10*time.Minute)
 }
 
 // auditClocks shows that machines whose clocks are still wrong take the ids of right ones. It changes no record.

@@ -89,6 +89,12 @@ func (s *Stats) Add(t Stats) {
 type world struct {
 	// trialCreated is when the table whose name is reused was last created. It is zero while that is under way.
 	trialCreated time.Time
+	// sentIDs holds each time in a request id that was the latest so far, and when it was first sent.
+	sentIDs []sentID
+	// slowest is the most that any machine's wall clock has been behind.
+	slowest time.Duration
+	// misled says that callers go by the machines' clocks even if those are ahead.
+	misled bool
 
 	*schedule
 	settings

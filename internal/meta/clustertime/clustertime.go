@@ -2,7 +2,7 @@
 //
 // A base shard refuses a request id that is far ahead of its time, and a node draws ids for the callers that
 // give none. By its own wall clock, one node that is set wrongly would fail those writes. So the catalog takes the median
-// of the clocks in the heartbeats, and tells it to every node. No answer depends on it: if it is wrong, writes are refused.
+// of the clocks in the heartbeats, and tells it to every node. No answer depends on it: it only steers new ids (package idtime).
 package clustertime
 
 import (

@@ -12,7 +12,6 @@ package idtime
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -40,10 +39,10 @@ func Ahead(millis int64, now time.Time, lead time.Duration, forgotten ...Spans) 
 }
 
 // Refusal says what is wrong with an id's time, and names the usable one. It speaks of one try alone.
-func Refusal(millis, usable int64, problem string, args ...any) *api.Error {
+func Refusal(millis, usable int64, problem string) *api.Error {
 	format := func(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339Nano) }
 	err := api.Errorf(api.Error_INVALID, "the time in the request id, %s, %s. If the id is new, set the clock of the machine that drew it, or draw one of the time %s",
-		format(millis), fmt.Sprintf(problem, args...), format(usable))
+		format(millis), problem, format(usable))
 	err.ClusterTimeMs = usable
 	return err
 }

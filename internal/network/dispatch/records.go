@@ -2,11 +2,11 @@ package dispatch
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
@@ -16,14 +16,14 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 	if len(req.RequestId) > 0 {
 		return d.write(ctx, req, req.RequestId)
 	}
-	reply, err := d.write(ctx, req, d.newRequestID())
 	// INVALID means that no try has taken effect, or can. So the write may have another id.
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.Error_INVALID && refusal.ClusterTimeMs != 0 {
-		told := time.UnixMilli(refusal.ClusterTimeMs)
-		d.clockError.Store(int64(time.Since(told)))
-		return d.write(ctx, req, schema.NewRequestID(told, rand.Uint64()).Bytes())
-	}
-	return reply, err
+	return idtime.Draw(d.timeForIDs(), func(drawn time.Time) (*api.WriteReply, error) {
+		reply, err := d.write(ctx, req, schema.NewRequestID(drawn, rand.Uint64()).Bytes())
+		if usable, refused := idtime.Refused(err); refused {
+			d.clockError.Store(int64(time.Since(usable)))
+		}
+		return reply, err
+	})
 }
 
 func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
@@ -99,9 +99,9 @@ func recordShard(table *api.Table, key []byte) target {
 	return target{shard: schema.RecordShard(table, key)}
 }
 
-func (d *Dispatcher) newRequestID() []byte {
+func (d *Dispatcher) timeForIDs() time.Time {
 	if d.config.Local != nil {
-		return schema.NewRequestID(d.config.Local.ClusterTime(), rand.Uint64()).Bytes()
+		return d.config.Local.ClusterTime()
 	}
-	return schema.NewRequestID(time.Now().Add(-time.Duration(d.clockError.Load())), rand.Uint64()).Bytes()
+	return time.Now().Add(-time.Duration(d.clockError.Load()))
 }

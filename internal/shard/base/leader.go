@@ -108,7 +108,7 @@ func (l *leader) Tick() {
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
 	if l.table.GetDropping() {
-		r.Base.LastRequestMs = l.lastRequestMillis()
+		r.Base.TakenIds = l.takenIDs()
 	}
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})

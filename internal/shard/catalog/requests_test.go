@@ -38,14 +38,14 @@ func TestATableRefusesTheRequestIDsOfAllThatHadItsNameAndNoLaterOnes(t *testing.
 	first := w.orders().Ranges[1].Shard
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if s.Id == first && r.Base != nil {
-			r.Base.LastRequestMs = last
+			r.Base.TakenIds = []*api.TimeSpan{{First: last - 1000, Last: last}}
 		}
 	}
 	for range 2 {
 		w.do(w.dropTable("orders"))
 		w.do(w.createTable("orders", 12))
-		if got := w.orders().RequestsAfterMs; got != last || got >= wall().UnixMilli() {
-			t.Errorf("at %d it refuses ids up to %d, want %d", wall().UnixMilli(), got, last)
+		if got := w.orders().TakenIds; len(got) != 1 || got[0].First != last-1000 || got[0].Last != last || last >= wall().UnixMilli() {
+			t.Errorf("at %d it refuses the ids of %v, want the second up to %d", wall().UnixMilli(), got, last)
 		}
 		w.failOver()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
@@ -38,11 +39,11 @@ func (s *scenario) createAgain(key string) {
 	s.table.Dropping = true
 	s.Publish(s.table)
 	s.Run(tick)
-	last := s.table.RequestsAfterMs
+	taken := s.table.TakenIds
 	for _, r := range s.table.Ranges {
-		last = max(last, s.Shard(r.Shard).Report().Base.LastRequestMs)
+		taken = idtime.Union(taken, s.Shard(r.Shard).Report().Base.TakenIds)
 	}
-	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: []string{key}, Ranges: s.ranges(0), RequestsAfterMs: last}
+	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: []string{key}, Ranges: s.ranges(0), TakenIds: taken}
 	s.Publish(s.table)
 	s.Run(tick)
 }
@@ -155,5 +156,53 @@ func TestARetryThatLacksTheKeyBindsItsFirstTryInTheNextTable(t *testing.T) {
 	refused := s.write("ann", misfit).gets(api.Error_INVALID)
 	s.expect(refused.reply.Error.Logged, "the refusal is not final")
 	s.createAgain("other")
-	s.expect(s.table.RequestsAfterMs >= schema.RequestID(id).Millis(), "the next table would take the first try")
+	s.expect(idtime.Spans(s.table.TakenIds).Hold(schema.RequestID(id).Millis()), "the next table would take the first try")
+}
+
+// drawn writes as our clients do, by a clock that is right, and returns how many ids that took.
+func (s *scenario) drawn(id string) (draws uint64) {
+	_, err := idtime.Draw(s.Wall(), func(at time.Time) (any, error) {
+		draws++
+		c := s.write(id, under(schema.NewRequestID(at, uint64(s.Wall().UnixNano())).Bytes(), putOf(id, `"n":2`), false))
+		if c.code() != ok {
+			return nil, c.reply.Error
+		}
+		return nil, nil
+	})
+	s.expect(err == nil, "a write by a right clock: %v", err)
+	return draws
+}
+
+func TestWritesGoOnWhenFastClocksArePutRight(t *testing.T) {
+	const fast = 20 * time.Second
+	s := begin(t, shortRetention)
+	s.ClockError = fast
+	first := s.newID(fast)
+	s.write("ann", under(first, putOf("ann", `"n":1`), false)).succeeds()
+	for range 2 * fast / time.Second {
+		s.Run(time.Second)
+		s.write("ann", under(s.newID(fast), putOf("ann", `"n":1`), false)).succeeds()
+	}
+	s.ClockError = 0
+	s.expect(s.drawn("ann") == 2, "the present is not among the expired times")
+	for range fast / time.Second {
+		s.Run(time.Second)
+		s.drawn("ann")
+		s.isUntimely(s.write("ann", under(first, putOf("ann", `"n":1`), true)), "too old")
+	}
+	s.Run(time.Second)
+	s.expect(s.drawn("ann") == 1, "the ids that were drawn meanwhile keep the shard ahead of the clocks")
+}
+
+func TestAnIDFromYearsAheadCostsTheNextTableOfItsNameNothing(t *testing.T) {
+	const fast = 10 * 365 * 24 * time.Hour
+	s := begin(t)
+	s.ClockError = fast
+	early := s.newID(fast)
+	s.write("ann", under(early, putOf("ann", `"n":1`), false)).succeeds()
+	s.ClockError = 0
+	s.createAgain("id")
+	s.write("ann", under(s.newID(0), putOf("ann", `"n":2`), false)).succeeds()
+	s.ClockError = fast
+	s.isUntimely(s.write("ann", under(early, putOf("ann", `"n":1`), true)), "created again")
 }

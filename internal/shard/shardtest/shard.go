@@ -226,7 +226,7 @@ type env struct {
 
 func (e *env) Now() time.Duration     { return e.stage.now }
 func (e *env) Wall() time.Time        { return e.stage.Wall().Add(e.Suspended) }
-func (e *env) ClusterTime() time.Time { return e.stage.Wall() }
+func (e *env) ClusterTime() time.Time { return e.stage.Wall().Add(e.stage.ClockError) }
 func (e *env) Rand() *rand.Rand       { return e.stage.rand }
 func (e *env) Log() *slog.Logger      { return slog.New(slog.DiscardHandler) }
 

@@ -53,6 +53,9 @@ func (s *Step) Take() { s.take() }
 
 // Stage holds some shards, and all that is under way between them.
 type Stage struct {
+	// ClockError is how far the cluster's time is ahead of a clock that is right.
+	ClockError time.Duration
+
 	t      testing.TB
 	open   shard.Opener
 	rand   *rand.Rand

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/checker"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Some or all clocks are wrong by seconds, hours or years, and the callers go by them, while results expire, tries are
+// held up, and a table is dropped again and again. Then the clocks are put right, and every write must succeed.
+func TestWrongClockSchedules(t *testing.T) {
+	for seed := *first; seed < *first+min(*schedules/5, 40); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := plainWorld(t, seed, func(s *settings) { s.retention = time.Second })
+			load := newWorkload(w)
+			load.pause *= 4
+			load.createTables()
+			w.rest()
+			load.startClients()
+			load.reuseNames()
+			nearMiss := w.misleadClocks()
+			w.recovers(load)
+			w.sleep(4 * time.Second) // The heartbeats carry the news.
+			for n := int64(0); n < 20 && w.err == nil; n++ {
+				// A few seconds ahead, the ids of the wrong clocks have taken the present.
+				if draws := load.writeByRightClock(oneOf(w.schedule, users, orders, trials), n); draws > 1 && !nearMiss {
+					w.fail("an id of the right time was refused, though none near it was ever drawn")
+				}
+				w.sleep(w.upTo(time.Second))
+			}
+			w.rest()
+			load.audit()
+			w.await("the audit", func() bool { return load.running == 0 })
+			if err := checker.History(&w.history, checker.Options{Audited: w.err == nil}).Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// misleadClocks sets clocks wrongly a few times, and then right. It reports whether any was only seconds ahead.
+func (w *world) misleadClocks() (nearMiss bool) {
+	const year = 365 * 24 * time.Hour
+	w.misled = true
+	for range between(w.schedule, 1, 2) {
+		off := oneOf(w.schedule, 20*time.Second, 20*time.Second, 5*time.Hour, 10*year, -20*time.Second, -5*time.Hour, -10*year)
+		nearMiss = nearMiss || off == 20*time.Second
+		share, length := oneOf(w.schedule, 40, 70, 100, 100), between(w.schedule, 5*time.Second, 25*time.Second)
+		for _, m := range w.machines {
+			if w.chance(share) {
+				m.jumpClockBy(off - m.wallError)
+			}
+		}
+		if w.chance(40) {
+			w.victim().keepDown(w.upTo(length), false)
+		}
+		w.sleep(length)
+	}
+	for _, m := range w.machines {
+		m.jumpClockBy(-m.wallError)
+	}
+	return nearMiss
+}
+
+// writeByRightClock writes a new record as our clients do, and returns how many ids that took.
+func (l *workload) writeByRightClock(table string, n int64) (draws int) {
+	c := l.newClient("right")
+	c.timeout = leasesOver
+	_, err := idtime.Draw(l.trueTime(), func(drawn time.Time) (reply *api.WriteReply, err error) {
+		draws++
+		req, done := l.newWrite(api.WriteRequest_PUT, table, fields{"id": 100 + n}, fields{}), false
+		req.RequestId = schema.NewRequestID(drawn, uint64(l.stamps)).Bytes()
+		shard := schema.RecordShard(l.view.TableNamed(table), must(schema.WriteKey(l.view.TableNamed(table), req)))
+		c.recordedCall(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, c.writeRecorder(new(bool)), func(_ history.Call, _ *wire.Reply, refusal error) {
+			done, err = true, refusal
+		})
+		l.await("a write", func() bool { return done })
+		return nil, err
+	})
+	if err != nil {
+		l.fail("with every clock right, a write failed: %v", err)
+	}
+	return draws
+}

@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// clockCall is how long a new leader waits to read the clock of every node that is up.
+const clockCall = 2 * downAfter
+
+// readClock takes the time in a fresh heartbeat, unless that may have been long on its way.
+// One that is not whole was sent after the answer to the one before, so it is younger than the silence between them.
+func (r *roll) readClock(c *contact, heartbeat *wire.Heartbeat) {
+	if now := r.env.Now(); !heartbeat.Whole && now-c.at < downAfter {
+		c.origin = time.UnixMilli(heartbeat.WallMs).Add(-now)
+	}
+}
+
+// agreeOnTime takes the median of the clocks of the nodes that are up.
+func (r *roll) agreeOnTime() {
+	now := r.env.Now()
+	var origins []time.Time
+	for node := range r.heard {
+		if c := r.contact(node); !c.origin.IsZero() {
+			origins = append(origins, c.origin)
+		}
+	}
+	if !r.complete || len(origins) == 0 || len(origins) < len(r.heard) && now-r.started < clockCall {
+		return
+	}
+	if len(origins)%2 == 0 { // Half of the clocks may not move the time by themselves.
+		origins = append(origins, r.env.ClusterTime().Add(-now))
+	}
+	r.origin = clustertime.Median(origins)
+}
+
+// clusterMillis returns the median of the nodes' wall clocks, or 0 if it is not yet known.
+func (r *roll) clusterMillis() int64 {
+	if r.origin.IsZero() {
+		return 0
+	}
+	return r.origin.Add(r.env.Now()).UnixMilli()
+}

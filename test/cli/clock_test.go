@@ -1,0 +1,26 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+)
+
+// The commands' own clock cannot be set, so the node's is set back.
+func TestCommandsWorkThoughTheirClockIsAhead(t *testing.T) {
+	faults := filepath.Join(t.TempDir(), "faults")
+	if err := os.WriteFile(failpoint.ClockFile(faults), []byte(failpoint.ClockFault{Jump: -time.Hour}.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s := newShell(t, localtest.Start(t, local.Config{Nodes: 1, Env: func(int) []string { return []string{"LEDGERLINE_FAILPOINTS=" + faults} }}))
+	s.ok("table create notes --shards 2", `2 shards`)
+	s.ok("put notes id=1 --if-absent", `version 1`)
+	s.ok("update notes id=1 --set n=2", `version 2`)
+	s.ok("delete notes id=1", `version 3`)
+	s.ok("table drop notes --yes", ``)
+}

@@ -36,6 +36,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Commit = m.Commit
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
+	r.Lagging = m.Lagging
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -356,6 +357,7 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r.Run = m.Run
 	r.Incarnation = m.Incarnation
 	r.SavedView = m.SavedView
+	r.KeysConfirmed = m.KeysConfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -670,6 +672,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 				return false
 			}
 		}
+	}
+	if this.Lagging != that.Lagging {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1107,6 +1112,9 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 	if this.SavedView != that.SavedView {
 		return false
 	}
+	if this.KeysConfirmed != that.KeysConfirmed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1525,6 +1533,16 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lagging {
+		i--
+		if m.Lagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -2436,6 +2454,18 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysConfirmed {
+		i--
+		if m.KeysConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SavedView != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedView))
 		i--
@@ -3217,6 +3247,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Lagging {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3563,6 +3596,9 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.SavedView != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedView))
+	}
+	if m.KeysConfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4119,6 +4155,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6113,6 +6169,26 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

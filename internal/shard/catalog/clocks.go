@@ -30,10 +30,14 @@ func (r *roll) agreeOnTime() {
 	if !r.complete || len(origins) == 0 || len(origins) < len(r.heard) && now-r.started < clockCall {
 		return
 	}
-	if len(origins)%2 == 0 { // Half of the clocks may not move the time by themselves.
+	// Half of the clocks may not move the time by themselves, or nodes would draw ids by them.
+	// But they may be right, so a caller that agrees with them is not refused.
+	later := clustertime.Median(origins)
+	if len(origins)%2 == 0 {
 		origins = append(origins, r.env.ClusterTime().Add(-now))
 	}
 	r.origin = clustertime.Median(origins)
+	r.dispute = later.Sub(r.origin)
 }
 
 // clusterMillis returns the median of the nodes' wall clocks, or 0 if it is not yet known.

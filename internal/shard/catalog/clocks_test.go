@@ -28,6 +28,9 @@ func TestOneWrongClockOfTwoDoesNotMoveTheClustersTime(t *testing.T) {
 		w.keepsTime(10 * time.Second)
 		w.failOver()
 		w.keepsTime(10 * time.Second)
+		if got := w.nodes[0].dispute; (got - max(off, 0)).Abs() > time.Second {
+			t.Errorf("with a clock %v off, callers may be %v ahead", off, got)
+		}
 		w.nodes[0].ahead = off
 		w.until("the time of both clocks", func() bool { return (w.nodes[0].told - off).Abs() < time.Second })
 	}

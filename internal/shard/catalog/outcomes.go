@@ -99,7 +99,7 @@ func (l *leader) untimely(req *api.AlterRequest) *api.Error {
 	switch usable := idtime.Usable(now, forgotten); {
 	case forgotten.Hold(millis):
 		return idtime.Refusal(millis, usable, "is too old to tell whether its change was made: look to find out")
-	case idtime.Ahead(millis, now, maxAlterLead, forgotten):
+	case idtime.Ahead(millis, now, maxAlterLead+l.term.ClockDispute(), forgotten):
 		return idtime.Refusal(millis, usable, "is ahead of the cluster's by more than a minute")
 	}
 	return nil

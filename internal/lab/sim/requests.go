@@ -51,7 +51,7 @@ func (w *world) sentBefore(at time.Duration, drawn time.Time) bool {
 }
 
 func (c *client) noteSent(try *api.WriteRequest) {
-	if n := len(c.sentIDs); n == 0 || timeIn(try).After(c.sentIDs[n-1].drawn) {
+	if n := len(c.sentIDs); len(try.RequestId) > 0 && (n == 0 || timeIn(try).After(c.sentIDs[n-1].drawn)) {
 		c.sentIDs = append(c.sentIDs, sentID{timeIn(try), c.now})
 	}
 	if _, known := c.firstRetry[idOf(try)]; try.Retry && !known {

@@ -670,7 +670,9 @@ type ScanReply struct {
 	Records  [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Versions []LSN                  `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// Empty on the last page.
-	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The page ran out of time, or met a shard that failed, before it was full. It may be empty, and the cursor goes on.
+	StoppedEarly  bool `protobuf:"varint,4,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,13 @@ func (x *ScanReply) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ScanReply) GetStoppedEarly() bool {
+	if x != nil {
+		return x.StoppedEarly
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -978,7 +987,9 @@ type QueryReply struct {
 	LagMs *uint32 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// For clients that route by themselves. If not 0 the value is much read, and its
 	// queries without tokens had better go to any of its buckets from 1 to this.
-	Relays        uint32 `protobuf:"varint,5,opt,name=relays,proto3" json:"relays,omitempty"`
+	Relays uint32 `protobuf:"varint,5,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The page has examined as much as one may, and is not full. It may be empty, and the cursor goes on.
+	StoppedEarly  bool `protobuf:"varint,6,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1057,13 @@ func (x *QueryReply) GetRelays() uint32 {
 		return x.Relays
 	}
 	return 0
+}
+
+func (x *QueryReply) GetStoppedEarly() bool {
+	if x != nil {
+		return x.StoppedEarly
+	}
+	return false
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -1408,11 +1426,12 @@ const file_api_data_proto_rawDesc = "" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"b\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x87\x01\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xd4\x02\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12#\n" +
+	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\"\xd4\x02\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -1441,14 +1460,15 @@ const file_api_data_proto_rawDesc = "" +
 	"\x02LT\x10\x02\x12\x06\n" +
 	"\x02LE\x10\x03\x12\x06\n" +
 	"\x02GT\x10\x04\x12\x06\n" +
-	"\x02GE\x10\x05\"\xa2\x01\n" +
+	"\x02GE\x10\x05\"\xc7\x01\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
-	"\x06relays\x18\x05 \x01(\rR\x06relaysB\t\n" +
+	"\x06relays\x18\x05 \x01(\rR\x06relays\x12#\n" +
+	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarlyB\t\n" +
 	"\a_lag_ms\"Z\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +

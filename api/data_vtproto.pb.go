@@ -188,6 +188,7 @@ func (m *ScanReply) CloneVT() *ScanReply {
 		return (*ScanReply)(nil)
 	}
 	r := new(ScanReply)
+	r.StoppedEarly = m.StoppedEarly
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -311,6 +312,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r := new(QueryReply)
 	r.Cursor = m.Cursor
 	r.Relays = m.Relays
+	r.StoppedEarly = m.StoppedEarly
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -622,6 +624,9 @@ func (this *ScanReply) EqualVT(that *ScanReply) bool {
 	if string(this.Cursor) != string(that.Cursor) {
 		return false
 	}
+	if this.StoppedEarly != that.StoppedEarly {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -779,6 +784,9 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 		return false
 	}
 	if this.Relays != that.Relays {
+		return false
+	}
+	if this.StoppedEarly != that.StoppedEarly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1323,6 +1331,16 @@ func (m *ScanReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoppedEarly {
+		i--
+		if m.StoppedEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
 		copy(dAtA[i:], m.Cursor)
@@ -1620,6 +1638,16 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoppedEarly {
+		i--
+		if m.StoppedEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Relays != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
@@ -2114,6 +2142,9 @@ func (m *ScanReply) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StoppedEarly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2239,6 +2270,9 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.Relays != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	}
+	if m.StoppedEarly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3545,6 +3579,26 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoppedEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4408,6 +4462,26 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoppedEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

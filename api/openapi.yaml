@@ -308,6 +308,7 @@ components:
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         cursor: {type: string, minLength: 1, description: Absent on the last page.}
+        stopped_early: {type: boolean, description: "True if the page ended before it was full, perhaps with no row. The cursor goes on."}
         lag_ms: {$ref: "#/components/schemas/Lag", description: In every page of an index.}
     Table:
       type: object

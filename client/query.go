@@ -57,14 +57,13 @@ const (
 // version, or fails with [ErrNotFound]. It is always current, and needs no token.
 // On any other index it reads the first record that matches.
 func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err error) {
-	page, err := x.Page(ctx, Query{Match: match, Limit: 1, Full: true})
-	if err != nil {
-		return 0, err
+	for row, err := range x.Query(ctx, Query{Match: match, Limit: 1, Full: true}) {
+		if err != nil {
+			return 0, err
+		}
+		return row.Version, row.Decode(into)
 	}
-	if len(page.Rows) == 0 {
-		return 0, api.Errorf(api.Error_NOT_FOUND, "no record has that value in index %q", x.name)
-	}
-	return page.Rows[0].Version, page.Rows[0].Decode(into)
+	return 0, api.Errorf(api.Error_NOT_FOUND, "no record has that value in index %q", x.name)
 }
 
 // Query yields every row, a page at a time, and stops after the first error.
@@ -76,7 +75,7 @@ func (x Index) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
 	})
 }
 
-// Page returns one page of rows.
+// Page returns one page of rows. Only a page without a cursor is the last, even if it is empty.
 func (x Index) Page(ctx context.Context, q Query) (Page, error) {
 	req, err := q.request()
 	if err != nil {
@@ -92,7 +91,7 @@ func (x Index) Page(ctx context.Context, q Query) (Page, error) {
 		return Page{}, err
 	}
 	return Page{
-		Rows: rows(reply.Records, reply.Versions), Cursor: reply.Cursor,
+		Rows: rows(reply.Records, reply.Versions), Cursor: reply.Cursor, StoppedEarly: reply.StoppedEarly,
 		Lag: time.Duration(reply.GetLagMs()) * time.Millisecond, LagKnown: reply.LagMs != nil,
 	}, nil
 }

@@ -23,6 +23,8 @@ type Page struct {
 	Rows []Row
 	// Cursor leads to the next page, and is empty on the last.
 	Cursor string
+	// StoppedEarly says that the page has examined as much as one may. It may be short or empty, and is not the last.
+	StoppedEarly bool
 	// Lag bounds the age of any write that the page may lack, if LagKnown.
 	// However large it is, no row is there that had stopped matching.
 	Lag      time.Duration

@@ -156,8 +156,7 @@ Someone who had not written the core read it against the design. Each finding wa
 The stories were then tried against 29 faults planted by hand in `base` and `index`. Five went unnoticed at first: three because the
 chunk overtook a change that was shown but not yet logged, so the race never took place. All 29 now fail a story.
 
-Known, and left: a filter that few rows pass reads on until its page is full. Over a large enough value it must run out of time at every try,
-since a page may not be short and so cannot hand back a cursor.
+A filter that few rows pass ran out of time at every try. That was left, and [mended later](bug-25-rare-filter.md).
 
 A second review read the polling loop, and the reads that are confirmed in parallel. It found no way to a wrong answer, and these:
 

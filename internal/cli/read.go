@@ -5,12 +5,14 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -71,20 +73,42 @@ func scanCommand() *cobra.Command {
 	limit := cmd.Flags().Uint32("limit", defaultRows, "the size of the page, 1000 at most")
 	cursor := cmd.Flags().String("cursor", "", "go on after the page that gave this")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		after, err := base64.RawURLEncoding.DecodeString(*cursor)
-		if err != nil {
-			return errors.New("the cursor is damaged: pass it on exactly as the last page printed it")
-		}
-		reply, err := r.Scan(ctx, &api.ScanRequest{Table: args[0], Limit: *limit, Cursor: after})
+		result, err := fillPage(*cursor, schema.PageLimit(*limit), func(cursor string, limit int) (client.Page, error) {
+			return r.scanPage(ctx, args[0], cursor, limit)
+		})
 		if err != nil {
 			return err
 		}
-		result := client.Page{Cursor: base64.RawURLEncoding.EncodeToString(reply.Cursor)}
-		for i, doc := range reply.Records {
-			result.Rows = append(result.Rows, client.Row{Record: doc, Version: uint64(reply.Versions[i])})
-		}
 		return r.show(newPage(result), func() { r.page(result, "") })
 	})
+}
+
+func (r *remote) scanPage(ctx context.Context, table, cursor string, limit int) (client.Page, error) {
+	after, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil {
+		return client.Page{}, errors.New("the cursor is damaged: pass it on exactly as the last page printed it")
+	}
+	reply, err := r.Scan(ctx, &api.ScanRequest{Table: table, Limit: uint32(limit), Cursor: after})
+	if err != nil {
+		return client.Page{}, err
+	}
+	result := client.Page{Cursor: base64.RawURLEncoding.EncodeToString(reply.Cursor), StoppedEarly: reply.StoppedEarly}
+	for i, doc := range reply.Records {
+		result.Rows = append(result.Rows, client.Row{Record: doc, Version: uint64(reply.Versions[i])})
+	}
+	return result, nil
+}
+
+// fillPage goes on from pages that stop early, and joins them into one that does not.
+func fillPage(cursor string, limit int, read func(cursor string, limit int) (client.Page, error)) (client.Page, error) {
+	all, err := read(cursor, limit)
+	for err == nil && all.StoppedEarly {
+		var next client.Page
+		next, err = read(all.Cursor, schema.PageLimit(uint32(min(limit, schema.MaxLimit)))-len(all.Rows))
+		next.Rows, next.Lag, next.LagKnown = slices.Concat(all.Rows, next.Rows), max(all.Lag, next.Lag), all.LagKnown && next.LagKnown
+		all = next
+	}
+	return all, err
 }
 
 func queryCommand() *cobra.Command {
@@ -128,7 +152,10 @@ func queryCommand() *cobra.Command {
 			}
 			q.Filter = append(q.Filter, condition)
 		}
-		result, err := r.Table(args[0]).Index(args[1]).Page(ctx, q)
+		result, err := fillPage(q.Cursor, q.Limit, func(cursor string, limit int) (client.Page, error) {
+			q.Cursor, q.Limit = cursor, limit
+			return r.Table(args[0]).Index(args[1]).Page(ctx, q)
+		})
 		if err != nil {
 			return err
 		}

@@ -758,7 +758,7 @@ func (x *Request) GetChunk() *Chunk {
 	return nil
 }
 
-func (x *Request) GetBucket() *api.QueryRequest {
+func (x *Request) GetBucket() *Bucket {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Bucket); ok {
 			return x.Bucket
@@ -898,8 +898,7 @@ type Request_Chunk struct {
 }
 
 type Request_Bucket struct {
-	// A query for one bucket of a spread value.
-	Bucket *api.QueryRequest `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
+	Bucket *Bucket `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
 }
 
 type Request_Spread struct {
@@ -1403,7 +1402,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xe1\t\n" +
+	"\x06ANSWER\x10\x03\"\xdd\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1422,8 +1421,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04feed\x18\t \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x121\n" +
 	"\x06intent\x18\n" +
 	" \x01(\v2\x17.ledgerline.wire.IntentH\x00R\x06intent\x12.\n" +
-	"\x05chunk\x18\v \x01(\v2\x16.ledgerline.wire.ChunkH\x00R\x05chunk\x125\n" +
-	"\x06bucket\x18\f \x01(\v2\x1b.ledgerline.v1.QueryRequestH\x00R\x06bucket\x12/\n" +
+	"\x05chunk\x18\v \x01(\v2\x16.ledgerline.wire.ChunkH\x00R\x05chunk\x121\n" +
+	"\x06bucket\x18\f \x01(\v2\x17.ledgerline.wire.BucketH\x00R\x06bucket\x12/\n" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
@@ -1503,27 +1502,28 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Feed)(nil),                     // 25: ledgerline.wire.Feed
 	(*Intent)(nil),                   // 26: ledgerline.wire.Intent
 	(*Chunk)(nil),                    // 27: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 28: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 29: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 30: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 35: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 41: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 42: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 47: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 48: ledgerline.wire.ChunkReply
+	(*Bucket)(nil),                   // 28: ledgerline.wire.Bucket
+	(*api.Spread)(nil),               // 29: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 30: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 31: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 32: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 33: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 35: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 36: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 37: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 38: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 39: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 40: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 41: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 42: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 43: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 44: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 45: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 46: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 47: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 48: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 49: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1553,31 +1553,31 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	25, // 24: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
 	26, // 25: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
 	27, // 26: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	21, // 27: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	28, // 28: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	29, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	30, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	28, // 27: ledgerline.wire.Request.bucket:type_name -> ledgerline.wire.Bucket
+	29, // 28: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	30, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	31, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
 	5,  // 31: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	31, // 32: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	32, // 33: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	33, // 34: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	34, // 35: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	32, // 32: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	33, // 33: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	34, // 34: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	35, // 35: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
 	21, // 36: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	35, // 37: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	36, // 38: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	37, // 39: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	38, // 40: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	39, // 41: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	40, // 42: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	36, // 37: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	37, // 38: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	38, // 39: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	39, // 40: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	40, // 41: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	41, // 42: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
 	25, // 43: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	41, // 44: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	42, // 45: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	43, // 46: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	44, // 47: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	45, // 48: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	46, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	47, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	48, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	42, // 44: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	43, // 45: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	44, // 46: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	45, // 47: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	46, // 48: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	47, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	48, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	49, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
 	52, // [52:52] is the sub-list for method output_type
 	52, // [52:52] is the sub-list for method input_type
 	52, // [52:52] is the sub-list for extension type_name

@@ -382,13 +382,7 @@ func (m *Request_Bucket) CloneVT() isRequest_Op {
 		return (*Request_Bucket)(nil)
 	}
 	r := new(Request_Bucket)
-	if rhs := m.Bucket; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.QueryRequest }); ok {
-			r.Bucket = vtpb.CloneVT()
-		} else {
-			r.Bucket = proto.Clone(rhs).(*api.QueryRequest)
-		}
-	}
+	r.Bucket = m.Bucket.CloneVT()
 	return r
 }
 
@@ -1469,16 +1463,12 @@ func (this *Request_Bucket) EqualVT(thatIface isRequest_Op) bool {
 	}
 	if p, q := this.Bucket, that.Bucket; p != q {
 		if p == nil {
-			p = &api.QueryRequest{}
+			p = &Bucket{}
 		}
 		if q == nil {
-			q = &api.QueryRequest{}
+			q = &Bucket{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*api.QueryRequest) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -3025,24 +3015,12 @@ func (m *Request_Bucket) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Request_Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Bucket != nil {
-		if vtmsg, ok := interface{}(m.Bucket).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Bucket)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Bucket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x62
 	}
@@ -4203,13 +4181,7 @@ func (m *Request_Bucket) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Bucket != nil {
-		if size, ok := interface{}(m.Bucket).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Bucket)
-		}
+		l = m.Bucket.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6269,29 +6241,13 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Op.(*Request_Bucket); ok {
-				if unmarshal, ok := interface{}(oneof.Bucket).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Bucket); err != nil {
-						return err
-					}
+				if err := oneof.Bucket.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
-				v := &api.QueryRequest{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				v := &Bucket{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Op = &Request_Bucket{Bucket: v}
 			}

@@ -42,7 +42,7 @@ var operators = map[string]api.Condition_Op{
 type queryReply struct{ *api.QueryReply }
 
 func (q queryReply) appendJSON(dst []byte) []byte {
-	dst = append(page{q.Records, q.Versions, q.Cursor}.appendFields(append(dst, '{')), `,"lag_ms":`...)
+	dst = append(page{q.Records, q.Versions, q.Cursor, q.StoppedEarly}.appendFields(append(dst, '{')), `,"lag_ms":`...)
 	if q.LagMs == nil {
 		return append(dst, "null}"...)
 	}

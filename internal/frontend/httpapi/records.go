@@ -114,9 +114,10 @@ type scanBody struct {
 }
 
 type page struct {
-	records  [][]byte
-	versions []api.LSN
-	cursor   string
+	records      [][]byte
+	versions     []api.LSN
+	cursor       string
+	stoppedEarly bool
 }
 
 func (p page) appendJSON(dst []byte) []byte { return append(p.appendFields(append(dst, '{')), '}') }
@@ -137,6 +138,9 @@ func (p page) appendFields(dst []byte) []byte {
 	if p.cursor != "" {
 		dst = strconv.AppendQuote(append(dst, `,"cursor":`...), p.cursor) // It is base64.
 	}
+	if p.stoppedEarly {
+		dst = append(dst, `,"stopped_early":true`...)
+	}
 	return dst
 }
 
@@ -146,7 +150,7 @@ func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
 		return page{}, invalid("the cursor is damaged: pass it on exactly as the last page returned it")
 	}
 	reply, err := s.backend.Scan(ctx, &api.ScanRequest{Table: t.table, Limit: b.Limit, Cursor: cursor})
-	return page{reply.GetRecords(), reply.GetVersions(), base64.RawURLEncoding.EncodeToString(reply.GetCursor())}, err
+	return page{reply.GetRecords(), reply.GetVersions(), base64.RawURLEncoding.EncodeToString(reply.GetCursor()), reply.GetStoppedEarly()}, err
 }
 
 func missing(field string) error { return invalid("field %q is missing", field) }

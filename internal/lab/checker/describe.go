@@ -55,6 +55,7 @@ func (c *checker) describe(op *history.Op) string {
 		say(true, "%d rows", len(op.Rows))
 	}
 	say(op.Cursor != "", "and a cursor")
+	say(op.StoppedEarly, "having stopped early")
 	if op.LagMs != nil {
 		say(true, "lag %d ms", *op.LagMs)
 	}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"encoding/base64"
 	"maps"
 	"slices"
 	"sort"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // stay is a stretch of time for which a record kept one entry, as far as anyone saw.
@@ -20,7 +23,7 @@ type stay struct {
 
 // mark is how far a walk from page to page has come.
 type mark struct {
-	// position is that of the last row returned, or empty before the first.
+	// position is that of the last row returned, or of the cursor if the page stopped early. It is empty before the first.
 	position string
 	// The cursor is opaque, and may lie beyond that row. A record in between is
 	// skipped wrongly only if it has stood still since this time.
@@ -36,7 +39,7 @@ type page struct {
 	since time.Duration
 	after mark
 	rows  map[*life]history.Record
-	// first and last are the positions of its rows, or empty if it has none.
+	// first and last are the positions of its rows, or empty if it has none. If it stopped early, last is its cursor's.
 	first, last string
 }
 
@@ -114,8 +117,8 @@ func (p *page) nearCursor(position string) bool {
 
 func (p *page) checkShape() {
 	const defaultLimit = 100
-	if limit := cmp.Or(p.Search.Limit, defaultLimit); len(p.Rows) > limit || (len(p.Rows) < limit && p.Cursor != "") {
-		p.c.violate(Paging, p.Op, "the page has %d rows, but its limit is %d and only the last page may be short", len(p.Rows), limit)
+	if limit := cmp.Or(p.Search.Limit, defaultLimit); len(p.Rows) > limit || (len(p.Rows) < limit && p.Cursor != "") != p.StoppedEarly {
+		p.c.violate(Paging, p.Op, "the page has %d rows, but its limit is %d and only the last page may be short, or one that says that it stopped early", len(p.Rows), limit)
 	}
 	previous := p.after.position
 	for _, row := range p.Rows {
@@ -128,6 +131,29 @@ func (p *page) checkShape() {
 		p.rows[l], previous = row.Record, position
 		p.first, p.last = cmp.Or(p.first, position), position
 	}
+	if p.StoppedEarly {
+		// It answers for every row up to its cursor, which must have got further.
+		end := cursorPosition(p.Cursor)
+		if end == "" || previous != "" && !p.before(previous, end) && end != p.last {
+			p.c.violate(Paging, p.Op, "the page stopped early, and its cursor is behind one of its rows, or no further than the last")
+		}
+		p.last = end
+	}
+}
+
+// cursorPosition returns the position that a cursor names, or "". A cursor is a byte, the ordering fields as a key, and a checksum.
+func cursorPosition(cursor string) string {
+	const checksumBytes = 4
+	raw, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil || len(raw) <= 1+checksumBytes {
+		return ""
+	}
+	values, _ := keys.Decode(raw[1 : len(raw)-checksumBytes])
+	var position []byte
+	for _, v := range values {
+		position = appendValue(position, history.Decode(record.Doc{}.With("v", v))["v"])
+	}
+	return string(position)
 }
 
 // checkRows is P4. Only a row's included fields may trail, and only by the lag.

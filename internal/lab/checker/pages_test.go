@@ -152,6 +152,26 @@ func TestPaging(t *testing.T) {
 	})
 }
 
+func TestPagesThatStopEarly(t *testing.T) {
+	before, between := order(8, -9), order(9, 0)
+	judge(t, Options{}, []scenario{
+		{"one is empty, and the next is short", "", func(s *script) {
+			first := s.shop().list(2, 3).stopsAt(before)
+			second := s.list(4, 5, a).follows(first).stopsAt(between)
+			s.list(6, 7, b, c).follows(second)
+		}},
+		{"it stops at its last row", "", func(s *script) { s.shop().list(2, 3, a).stopsAt(a) }},
+		{"it does not say so", Paging, func(s *script) { s.shop().list(2, 3, a).stopsAt(between).StoppedEarly = false }},
+		{"it lacks a row before its cursor", P5, func(s *script) { s.shop().list(2, 3, a).stopsAt(b) }},
+		{"it lacks its only row", P5, func(s *script) { s.shop().list(2, 3).stopsAt(between) }},
+		{"its cursor is behind a row", Paging, func(s *script) { s.shop().list(2, 3, a, b).stopsAt(between) }},
+		{"it gets no further", Paging, func(s *script) {
+			first := s.shop().list(2, 3).stopsAt(before)
+			s.list(4, 5).follows(first).stopsAt(before)
+		}},
+	})
+}
+
 func TestAudit(t *testing.T) {
 	scanned := func(s *script) *script {
 		s.shop().scan(2, 3).row(a, 1).row(b, 1).row(c, 1).audit()

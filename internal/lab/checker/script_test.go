@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 )
 
 type rec = history.Record
@@ -97,6 +99,16 @@ func (c call) after(w call) call            { c.Search.Tokens = append(c.Search.
 func (c call) more() call                   { c.Search.Limit, c.Cursor = len(c.Rows), "c"; return c }
 func (c call) next() call                   { c.Search.Cursor = "c"; return c }
 func (c call) audit() call                  { c.Audit = true; return c }
+
+// stopsAt ends a page early, with a cursor at an order's place.
+func (c call) stopsAt(r rec) call {
+	key, _ := keys.Append([]byte{1}, history.EncodeValue(r["at"]))
+	key, _ = keys.Append(key, history.EncodeValue(r["id"]))
+	c.StoppedEarly, c.Cursor = true, base64.RawURLEncoding.EncodeToString(append(key, "csum"...))
+	return c
+}
+
+func (c call) follows(page call) call { c.Search.Cursor = page.Cursor; return c }
 
 // scenario is a history and the promise that it breaks, if any.
 type scenario struct {

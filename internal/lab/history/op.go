@@ -81,6 +81,8 @@ type Op struct {
 	Rows   []Row   `json:"rows,omitempty"`
 	Cursor string  `json:"cursor,omitempty"`
 	LagMs  *uint32 `json:"lag_ms,omitempty"`
+	// StoppedEarly says that a page has examined as much as one may.
+	StoppedEarly bool `json:"stopped_early,omitempty"`
 }
 
 // Search is what a query asked of its index.
@@ -175,6 +177,7 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	}
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs
+		op.StoppedEarly = reply.StoppedEarly
 	}
 	return op
 }

@@ -175,6 +175,8 @@ type settings struct {
 	hotRate, hotReads int
 	// With a small bound, the buckets of a spread value are often asked twice.
 	maxBucketRows int
+	// With a small bound, pages often stop early. It goes by the seed, so that it draws nothing.
+	maxChecked int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
 	// So many clients in a hundred cannot reach some nodes, and have their calls forwarded.
@@ -221,6 +223,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),
 		maxBucketRows:      oneOf(s, 0, 1, 2),
+		maxChecked:         map[uint64]int{4: 1, 7: 3}[seed%11],
 		relayed:            oneOf(s, 0, 30, 90),
 		spanSources:        oneOf(s, 0, 2, 3),
 		markFirst:          s.chance(30),

@@ -82,7 +82,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_BASE:
 		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes})
 	case api.Shard_INDEX:
-		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, SpanSources: p.spanSources})
+		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked, SpanSources: p.spanSources})
 	}
 	return w
 }

@@ -39,6 +39,8 @@ type Options struct {
 	HotReads int
 	// MaxBucketRows may be lowered, so that even the buckets of a small value have to be asked twice.
 	MaxBucketRows int
+	// MaxChecked may be lowered, so that even the pages of a small value stop early.
+	MaxChecked int
 	// CacheBytes bounds what a unique index keeps in memory of the values last asked for, and another index's top-N cache.
 	CacheBytes cache.Size
 	// SpanSources may be set, so that even the few shards of a small table are refreshed through aggregators.
@@ -46,7 +48,7 @@ type Options struct {
 }
 
 func (o Options) forQueries() query.Options {
-	return query.Options{HotReads: o.HotReads, MaxBucketRows: o.MaxBucketRows}
+	return query.Options{HotReads: o.HotReads, MaxBucketRows: o.MaxBucketRows, MaxChecked: cmp.Or(o.MaxChecked, query.DefaultMaxChecked)}
 }
 
 // machine is the shard.Machine of one replica.

@@ -9,6 +9,7 @@
 //	feeds_test.go    changes, tokens, lag and back-pressure (P3, P5)
 //	leases_test.go   leave marks, and the fall-back on checking (P4)
 //	pages_test.go    paging and refills
+//	longpages_test.go  pages that would take too long, or too much memory
 //	hot_test.go      spread values, coalesced queries and relays
 //	followers_test.go  pages, tokens and misses at a follower
 //	barrier_test.go  what must wait for a barrier

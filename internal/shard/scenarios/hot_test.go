@@ -149,7 +149,7 @@ func TestABucketIsAskedForItsLikelyRowsAndAgainIfItHasMoreOfThePage(t *testing.T
 	var limits []uint32
 	s.Hold(func(step *shardtest.Step) bool {
 		if sent(bucketRead)(step) {
-			limits = append(limits, step.Request.GetBucket().Limit)
+			limits = append(limits, step.Request.GetBucket().Query.Limit)
 		}
 		return false
 	})

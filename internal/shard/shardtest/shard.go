@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Shard struct {
 	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
+	// Memory, if set, bounds what its requests may reserve.
+	Memory *quota.Pool
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -193,6 +196,7 @@ func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, resp
 // newRequest makes a request that ends at its deadline, as the host's do.
 func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
+	req.Memory = sh.Memory
 	sh.stage.after(timeout, func() {
 		switch {
 		case req.Answered():

@@ -20,8 +20,8 @@ type plan struct {
 	*schema.Plan
 	// There is at most one for each source, so no query makes more waiters than there are sources.
 	positions []token.Position
-	// roundBytes is the size past which a round of checks takes no further row.
-	roundBytes int
+	// Past these sizes a page, and a round of checks, take no further row.
+	pageBytes, roundBytes int
 }
 
 func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (plan, *api.Error) {
@@ -29,7 +29,7 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (plan,
 	if err != nil {
 		return plan{}, shard.AsError(err)
 	}
-	p := plan{Plan: checked, roundBytes: MaxPageBytes}
+	p := plan{Plan: checked, pageBytes: MaxPageBytes, roundBytes: MaxPageBytes}
 	size := 0
 	for _, text := range q.Tokens {
 		size += len(text)

@@ -64,6 +64,8 @@ type Options struct {
 	HotReads int
 	// MaxBucketRows bounds the rows that a spread value's other buckets are first asked for.
 	MaxBucketRows int
+	// MaxChecked is how many rows a page checks before it stops early.
+	MaxChecked int
 }
 
 // Server answers the queries at one replica. It must not outlive the timers of its Env.
@@ -196,6 +198,8 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 
 // serveBucket answers with this shard's part of a spread value's page.
 func (s *Server) serveBucket(req *shard.Request, p plan) {
+	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), MaxPageBytes)
+	p.roundBytes = max(p.pageBytes, sharedRoundBytes)
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
 			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}

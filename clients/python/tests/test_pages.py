@@ -1,0 +1,17 @@
+"""Pages that stop early, which a real cluster gives only over thousands of rows."""
+
+import unittest
+from unittest import mock
+
+import ledgerline
+
+STOPPED = {"rows": [], "cursor": "further", "stopped_early": True, "lag_ms": 0}
+LAST = {"rows": [{"record": {"id": 1}, "version": 7}], "lag_ms": 0}
+
+
+class PagesTest(unittest.TestCase):
+    def test_a_lookup_goes_on_from_a_page_that_stopped_early(self) -> None:
+        index = ledgerline.Client(["127.0.0.1:1"]).table("t").index("x")
+        with mock.patch.object(ledgerline.Client, "_call", side_effect=[STOPPED, STOPPED, LAST]):
+            self.assertTrue(index.query({"a": 1}).stopped_early)
+            self.assertEqual(index.lookup({"a": 1}), ledgerline.Row({"id": 1}, 7))

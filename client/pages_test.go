@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+func TestALookupGoesOnFromAPageThatStoppedEarly(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		if req.Query.Cursor == "" {
+			return &api.NativeReply{Query: &api.QueryReply{Cursor: "further", StoppedEarly: true}}
+		}
+		return &api.NativeReply{Query: &api.QueryReply{Records: [][]byte{record.Doc{}.With("id", record.Int(1))}, Versions: []api.LSN{7}}}
+	}
+	version, err := f.dial(patient).Table("t").Index("x").Lookup(t.Context(), Fields{"id": 1}, &map[string]any{})
+	if wantError(t, err, nil); version != 7 {
+		t.Errorf("got version %d", version)
+	}
+}
+
+const scanTimeout = 3 * time.Second
+
+func scanWithin(t *testing.T, c *Client, cursor []byte) (*api.ScanReply, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), scanTimeout)
+	defer cancel()
+	return c.Scan(ctx, &api.ScanRequest{Table: "t", Cursor: cursor})
+}
+
+// sparseTable has one record, in the last of its shards.
+func sparseTable(t *testing.T, shards int, answers func(api.ShardID) bool) *fake {
+	t.Parallel()
+	f := newFake(t)
+	table := f.catalog.Tables[0]
+	table.Ranges = nil
+	for i := range api.ShardID(shards) {
+		table.Ranges = append(table.Ranges, &api.Range{Shard: 100 + i, Start: uint64(i)})
+		f.catalog.Shards = append(f.catalog.Shards, &api.Shard{Id: 100 + i, PreferredLeader: 1, Members: []*api.Member{{Node: 1}}})
+	}
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case !answers(req.Shard - 100):
+			return nil
+		case int(req.Shard) == 100+shards-1:
+			return &api.NativeReply{Scan: &api.ScanReply{Records: [][]byte{[]byte("last")}}}
+		}
+		return &api.NativeReply{Scan: &api.ScanReply{}}
+	}
+	return f
+}
+
+func TestAScanOfMoreShardsThanOneCallHasTimeForEnds(t *testing.T) {
+	const distance = 10 * time.Millisecond
+	f := sparseTable(t, int(scanTimeout/distance)+1, func(api.ShardID) bool {
+		time.Sleep(distance)
+		return true
+	})
+	c, found := f.dial(patient), []string{}
+	for page := new(api.ScanReply); ; {
+		var err error
+		page, err = scanWithin(t, c, page.Cursor)
+		wantError(t, err, nil)
+		for _, doc := range page.Records {
+			found = append(found, string(doc))
+		}
+		if page.Cursor == nil {
+			break
+		}
+	}
+	if !slices.Equal(found, []string{"last"}) {
+		t.Errorf("found %q", found)
+	}
+}
+
+func TestAScanStopsBeforeAShardThatFailsAndDoesNotPassIt(t *testing.T) {
+	c := sparseTable(t, 3, func(shard api.ShardID) bool { return shard != 1 }).dial(patient)
+	page, err := scanWithin(t, c, nil)
+	if wantError(t, err, nil); !page.GetStoppedEarly() {
+		t.Fatalf("got %v", page)
+	}
+	_, err = scanWithin(t, c, page.Cursor)
+	wantError(t, err, ErrUnavailable)
+}

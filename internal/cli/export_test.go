@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -9,7 +11,6 @@ import (
 	"time"
 )
 
-// Exports and bookmarks are both written by writeWhole.
 func TestWrittenFilesArePrivateThroughout(t *testing.T) {
 	defer syscall.Umask(syscall.Umask(0))
 	for _, name := range []string{"new", "old", "link"} {
@@ -31,6 +32,46 @@ func TestWrittenFilesArePrivateThroughout(t *testing.T) {
 		if err := private(os.Stat(path)); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFailedExportLeavesTheEarlierFileAsItWas(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, os.MkdirAll("volume/deep", 0o700))
+	for link, target := range map[string]string{"link": "volume/backup", "chain": "link", "into": "volume/deep", "back": "into/../backup"} {
+		must(t, os.Symlink(target, link))
+	}
+	export := func(path, text string, failure error) error {
+		return writeWhole(path, func(w io.Writer) error {
+			_, err := io.WriteString(w, text)
+			return errors.Join(err, failure)
+		})
+	}
+	for _, path := range []string{"link", "chain", "back", "into/../backup", "volume/backup"} { // The first leads nowhere yet.
+		must(t, export(path, path, nil))
+		if export(path, "half", io.ErrUnexpectedEOF) == nil {
+			t.Errorf("%s: the failure was not reported", path)
+		}
+		text, _ := os.ReadFile("volume/backup")
+		if files, _ := os.ReadDir("volume"); string(text) != path || len(files) != 2 {
+			t.Errorf("%s: the backup holds %q, in %v", path, text, files)
+		}
+	}
+
+	// As in `export t /dev/stdout >> file`.
+	open, err := os.OpenFile("volume/backup", os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer open.Close()
+	must(t, export(fmt.Sprint("/dev/fd/", open.Fd()), " and more", nil))
+	if text, _ := os.ReadFile("volume/backup"); string(text) != "volume/backup and more" {
+		t.Errorf("an open file holds %q", text)
 	}
 }
 

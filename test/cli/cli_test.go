@@ -52,7 +52,10 @@ func (s shell) run(line, want string, succeeds bool) string {
 
 func TestCommands(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{})
-	for name, scenario := range map[string]func(shell){"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable, "transfer": transfer} {
+	for name, scenario := range map[string]func(shell){
+		"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable,
+		"transfer": transfer, "killedImport": killedImport, "importOnAFullDisk": importOnAFullDisk,
+	} {
 		t.Run(name, func(t *testing.T) { scenario(newShell(t, cluster)) })
 	}
 	s := newShell(t, cluster)

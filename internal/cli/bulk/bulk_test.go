@@ -55,7 +55,7 @@ func (t *table) load(ctx context.Context, text string, from Position) (at Positi
 	at, err = Import{
 		Cluster: t, Table: &api.Table{Name: "t", Key: []string{"id"}},
 		Refused: func(line int64, _ error) { refused = append(refused, line) },
-		Reached: func(Position) {},
+		Reached: func(Position) error { return nil },
 	}.Run(ctx, strings.NewReader(text[from.Offset:]), from)
 	return at, refused, err
 }
@@ -111,7 +111,7 @@ func TestImportResumes(t *testing.T) {
 	}
 	into.refuse = nil
 	at, _, err = into.load(t.Context(), text.String(), at)
-	if err != nil || at.Imported != lines || len(into.records) != lines || into.writes > lines+batchLines {
+	if err != nil || at.Imported != lines || len(into.records) != lines || into.writes != lines {
 		t.Fatalf("ended at %+v with %v, after %d writes of %d records", at, err, into.writes, len(into.records))
 	}
 }

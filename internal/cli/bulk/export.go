@@ -59,8 +59,7 @@ func persist(ctx context.Context, call func() error) error {
 	began := time.Now()
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := call()
-		passing := errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)
-		if !passing || time.Since(began) > retryTimeout {
+		if !mayPass(err) || time.Since(began) > retryTimeout {
 			return err
 		}
 		select {
@@ -69,4 +68,8 @@ func persist(ctx context.Context, call func() error) error {
 			return err
 		}
 	}
+}
+
+func mayPass(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown)
 }

@@ -1,0 +1,222 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+)
+
+// A line that is put twice can undo a later write, and only its request id keeps the cluster from putting it twice.
+// So a batch is written in rounds, by three rules:
+//
+//  1. A round's ids are saved before any is sent. After a crash its lines are sent again under the same ids, as retries.
+//  2. A line gets another id only once it is known not to have been written. A refusal may be kept under the old one.
+//  3. In a round a line is sent only after all earlier ones of its key were written. A refusal need not be kept, so
+//     after a crash the refused line could otherwise succeed, on top of its successor.
+//
+// A line whose id the cluster has forgotten stays in doubt.
+
+const (
+	// writers is how many writes are in flight at once.
+	writers = 1024
+	// setbackPause keeps a writer from hurrying from one refusal for overload to the next.
+	setbackPause = 20 * time.Millisecond
+)
+
+// write deals with every line of a batch. It gives up on rounds that have long settled nothing.
+func (r *importer) write(ctx context.Context, lines []*line) error {
+	for slices.ContainsFunc(lines, (*line).open) {
+		if err := persist(ctx, func() error { return r.round(ctx, lines) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *line) open() bool { return l.mark == unwritten || l.mark == sent }
+
+// round settles the lines that have been sent, if there are any, and otherwise sends the unwritten ones.
+func (r *importer) round(ctx context.Context, lines []*line) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	due, ahead := sent, r.at
+	if !slices.ContainsFunc(lines, func(l *line) bool { return l.mark == sent }) {
+		due = unwritten
+		marks := marksOf(lines)
+		for i, l := range lines {
+			if l.mark == unwritten && l.refusal == nil {
+				marks[i] = sent
+			}
+		}
+		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs().UnixMilli(), Seed: rand.Uint64()}
+	}
+	if err := r.Reached(ahead); err != nil {
+		return err
+	}
+	r.at = ahead
+
+	open := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
+	setback, err := r.send(ctx, runsOf(open, due))
+	for _, l := range open {
+		r.count(l)
+	}
+	r.at.Batch.Marks = string(marksOf(lines))
+	if err == nil && !slices.ContainsFunc(open, func(l *line) bool { return !l.open() }) {
+		return setback
+	}
+	return err
+}
+
+func (r *importer) timeForIDs() time.Time {
+	usable := r.usable
+	if r.usable = (time.Time{}); !usable.IsZero() {
+		return usable
+	}
+	return time.Now().Add(-r.clockError)
+}
+
+func marksOf(lines []*line) []mark {
+	marks := make([]mark, len(lines))
+	for i, l := range lines {
+		marks[i] = l.mark
+	}
+	return marks
+}
+
+// runsOf groups the sound lines that have a mark by their keys.
+func runsOf(lines []*line, m mark) (runs [][]*line) {
+	runOf := map[string]int{}
+	for _, l := range lines {
+		if l.mark != m || l.refusal != nil {
+			continue
+		}
+		if i, seen := runOf[l.key]; seen {
+			runs[i] = append(runs[i], l)
+		} else {
+			runOf[l.key] = len(runs)
+			runs = append(runs, []*line{l})
+		}
+	}
+	return runs
+}
+
+// count takes note of what has become of a line that was open before the round.
+func (r *importer) count(l *line) {
+	switch {
+	case l.mark == written:
+		r.at.Imported++
+		return
+	case l.refusal == nil:
+		return
+	case errors.Is(l.refusal, ErrInDoubt):
+		r.at.InDoubt++
+	default:
+		r.at.Refused++
+	}
+	r.Refused(l.number, l.refusal)
+	l.mark, l.refusal = leftOut, nil
+}
+
+// send puts the lines of each run in order, and runs side by side. A setback is why some line needs another round.
+func (r *importer) send(ctx context.Context, runs [][]*line) (setback, err error) {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(writers)
+	for _, run := range runs {
+		group.Go(func() error {
+			l, err := r.putRun(ctx, run)
+			if err == nil {
+				return nil
+			}
+			usable, untimely := refusedForItsTime(err)
+			switch {
+			case untimely:
+				err = api.Errorf(api.Error_UNAVAILABLE, "the cluster takes no request id: %v", err)
+			case errors.Is(err, ErrInDoubt), l.mark == unwritten && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDuplicate)):
+				l.refusal = err
+				return nil
+			case l.mark == unwritten && mayPass(err):
+				time.Sleep(setbackPause + rand.N(setbackPause))
+			default:
+				return fmt.Errorf("line %d: %w", l.number, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if setback = fmt.Errorf("line %d: %w", l.number, err); untimely {
+				r.usable, r.clockError = usable, time.Since(usable)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return setback, err
+}
+
+// putRun stops at the first line that is not written, and returns it.
+func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
+	for i, l := range run {
+		if err := ctx.Err(); err != nil {
+			return l, err
+		}
+		if err := r.put(ctx, l); err != nil {
+			for _, later := range run[i+1:] {
+				if l.mark == unwritten { // By the third rule, no earlier run has sent them.
+					later.mark = unwritten
+				}
+			}
+			return l, err
+		}
+	}
+	return nil, nil
+}
+
+// put sends a line under its id until its outcome is known, and marks it by that.
+func (r *importer) put(ctx context.Context, l *line) error {
+	write := func(retry bool) error {
+		// A write that is abandoned would be in doubt.
+		_, err := r.Cluster.Write(context.WithoutCancel(ctx), &api.WriteRequest{
+			Table: r.Table.Name, Fields: l.doc, RequestId: r.at.Batch.requestID(l), Retry: retry,
+		})
+		return err
+	}
+	var outcome error
+	if err := persist(ctx, func() error {
+		retry := l.mark == sent
+		l.mark = sent
+		if outcome = write(retry); !errors.Is(outcome, client.ErrOutcomeUnknown) {
+			return nil
+		} else if !retry || ctx.Err() != nil {
+			return outcome
+		}
+		// A retry gets the same error in an outage as for a forgotten id. A first try is told which, but its other refusals speak only of itself.
+		err := write(false)
+		if _, forgotten := refusedForItsTime(err); forgotten {
+			return ErrInDoubt
+		} else if err == nil {
+			outcome = nil
+		}
+		return outcome
+	}); err != nil {
+		return err
+	}
+	if l.mark = written; outcome != nil {
+		l.mark = unwritten
+	}
+	return outcome
+}
+
+// refusedForItsTime returns a time that the cluster would take, if it has refused the one in a request id.
+func refusedForItsTime(err error) (usable time.Time, ok bool) {
+	e, ok := errors.AsType[*api.Error](err)
+	return time.UnixMilli(e.GetClusterTimeMs()), ok && e.Code == api.Error_INVALID && e.ClusterTimeMs != 0
+}

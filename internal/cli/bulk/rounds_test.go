@@ -1,0 +1,155 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// fickle treats request ids as a cluster does, and answers in every way that one may. Each record names its own line.
+type fickle struct {
+	Cluster
+	t *testing.T
+
+	mu      sync.Mutex
+	rng     *rand.Rand
+	results map[string]error
+	// Ids without a result are refused up to this time.
+	forgotten int64
+	// last has each key's last line.
+	last    map[int64]int64
+	written map[int64]bool
+	// stop is called once fuse more writes have arrived.
+	fuse int
+	stop func()
+	dead bool
+}
+
+func (f *fickle) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.fuse--; f.fuse == 0 {
+		f.stop()
+	}
+	if f.dead {
+		return nil, client.ErrOutcomeUnknown
+	}
+	logged, err := f.decide(req)
+	if req.Retry && !logged || f.rng.IntN(20) == 0 {
+		return nil, client.ErrOutcomeUnknown
+	}
+	return &api.WriteReply{}, err
+}
+
+func (f *fickle) decide(req *api.WriteRequest) (logged bool, err error) {
+	id := string(req.RequestId)
+	if result, ok := f.results[id]; ok {
+		return true, result
+	}
+	if schema.RequestID(req.RequestId).Millis() <= f.forgotten {
+		return false, &api.Error{Code: api.Error_INVALID, ClusterTimeMs: max(time.Now().UnixMilli(), f.forgotten+1)}
+	}
+	if f.rng.IntN(5) == 0 {
+		err = []error{client.ErrOverloaded, client.ErrDuplicate}[f.rng.IntN(2)]
+		if !req.Retry && f.rng.IntN(2) == 0 {
+			return false, err
+		}
+	} else {
+		key, number := field(req.Fields, "id"), field(req.Fields, "line")
+		if number <= f.last[key] {
+			f.t.Errorf("line %d is written after line %d of its key", number, f.last[key])
+		}
+		f.last[key], f.written[number] = number, true
+	}
+	f.results[id] = err
+	return true, err
+}
+
+func field(doc record.Doc, name string) int64 {
+	value, _ := doc.Get(name)
+	n, _ := value.Int()
+	return n
+}
+
+func TestAnImportPutsNoLineTwiceAndReportsEachThatItMayLack(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { stopAndResume(t, seed) }) })
+	}
+}
+
+// stopAndResume stops an import again and again: by Ctrl-C, by a kill, or with its place unsaved. In odd seeds ids are also forgotten.
+func stopAndResume(t *testing.T, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	lines, keys := int64(100), 1+rng.IntN(50)
+	if seed < 2 {
+		lines, keys = batchLines+100, batchLines
+	}
+	var text strings.Builder
+	for number := range lines {
+		fmt.Fprintf(&text, `{"id": %d, "line": %d}`+"\n", rng.IntN(keys), number+1)
+	}
+	f := &fickle{t: t, rng: rng, results: map[string]error{}, last: map[int64]int64{}, written: map[int64]bool{}}
+	var saved Position
+	reported := map[int64]error{}
+	for done := false; !done; {
+		ctx, cancel := context.WithCancel(t.Context())
+		kill := rng.IntN(2) == 0
+		f.fuse, f.dead, f.stop = 1+rng.IntN(int(lines)), false, func() { f.dead = kill; cancel() }
+		at, err := Import{
+			Cluster: f, Table: &api.Table{Name: "t", Key: []string{"id"}},
+			Refused: func(line int64, reason error) { reported[line] = reason },
+			Reached: func(at Position) error {
+				if f.dead || rng.IntN(30) == 0 {
+					return errors.New("no space left")
+				}
+				saved = at
+				return nil
+			},
+		}.Run(ctx, strings.NewReader(text.String()[saved.Offset:]), saved)
+		cancel()
+		if !f.dead {
+			saved, done = at, err == nil
+		}
+		if seed%2 == 1 && rng.IntN(3) == 0 {
+			time.Sleep(time.Hour)
+			clear(f.results)
+			f.forgotten = time.Now().Add(time.Duration(rng.IntN(2)) * time.Minute).UnixMilli()
+			f.forgotten = max(f.forgotten, saved.Batch.Millis)
+		}
+	}
+	for number := int64(1); number <= lines; number++ {
+		if !f.written[number] && reported[number] == nil {
+			t.Errorf("line %d is missing, and was not reported", number)
+		}
+	}
+	written := int64(len(f.written))
+	if saved.Imported+saved.Refused+saved.InDoubt != lines || written < saved.Imported || written > saved.Imported+saved.InDoubt || seed%2 == 0 && saved.InDoubt > 0 {
+		t.Errorf("%d of %d lines are written, and the import ended at %+v", written, lines, saved)
+	}
+}
+
+func TestCtrlCLeavesNoLineInDoubt(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	into := &table{refuse: func(_ int64, req *api.WriteRequest) error {
+		if field(req.Fields, "n") == 2 {
+			cancel()
+		}
+		return nil
+	}}
+	at, _, err := into.load(ctx, `{"id":0,"n":1}`+"\n"+`{"id":0,"n":2}`+"\n"+`{"id":0,"n":3}`, Position{})
+	if !errors.Is(err, context.Canceled) || at.Written() != "1-2" || at.Unsettled() != "" || into.writes != 2 {
+		t.Errorf("stopped at %+v with %v, after %d writes", at, err, into.writes)
+	}
+}

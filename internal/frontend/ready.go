@@ -29,10 +29,11 @@ const (
 
 // WatchReadiness keeps /readyz and gRPC's health service current until the context ends. It must follow Attach.
 func (s *Server) WatchReadiness(ctx context.Context) {
-	host := s.backend.Load().Host
+	b := s.backend.Load()
+	host := b.Host
 	var good api.ShardID
 	for {
-		if host.Started() && host.CaughtUp() {
+		if host.Started() && host.CaughtUp() && !s.doubtsKeys(b) {
 			good = s.findServingShard(host, good)
 		}
 		s.serving.Store(good != 0)
@@ -59,6 +60,8 @@ func (s *Server) ready() error {
 		return err
 	case !b.Host.Started():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
+	case s.doubtsKeys(b):
+		return keysInDoubt()
 	case !b.Host.CaughtUp():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is fetching the writes that it has missed")
 	case !s.serving.Load():

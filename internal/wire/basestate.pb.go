@@ -941,7 +941,7 @@ type Epoch struct {
 	Minutes uint32                 `protobuf:"varint,2,opt,name=minutes,proto3" json:"minutes,omitempty"`
 	Records uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The times in its request ids.
-	Spans         []*TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans         []*api.TimeSpan `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,64 +997,11 @@ func (x *Epoch) GetRecords() uint64 {
 	return 0
 }
 
-func (x *Epoch) GetSpans() []*TimeSpan {
+func (x *Epoch) GetSpans() []*api.TimeSpan {
 	if x != nil {
 		return x.Spans
 	}
 	return nil
-}
-
-// TimeSpan has both of its ends, which are in milliseconds since 1970.
-type TimeSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeSpan) Reset() {
-	*x = TimeSpan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeSpan) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeSpan) ProtoMessage() {}
-
-func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
-func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *TimeSpan) GetFirst() int64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *TimeSpan) GetLast() int64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
 }
 
 type BaseState struct {
@@ -1076,7 +1023,7 @@ type BaseState struct {
 	// How many records have a patch.
 	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
 	// The times in the request ids of all results that have expired.
-	Expired []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired []*api.TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	// The crash vector of the last Vouch.
 	Vouched       []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1085,7 +1032,7 @@ type BaseState struct {
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[12]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1044,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[12]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1057,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1190,7 +1137,7 @@ func (x *BaseState) GetPatches() uint64 {
 	return 0
 }
 
-func (x *BaseState) GetExpired() []*TimeSpan {
+func (x *BaseState) GetExpired() []*api.TimeSpan {
 	if x != nil {
 		return x.Expired
 	}
@@ -1286,15 +1233,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
 	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12(\n" +
-	"\x04eras\x18\x03 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x84\x01\n" +
+	"\x04eras\x18\x03 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x82\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\x04R\arecords\x12/\n" +
-	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
-	"\bTimeSpan\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xed\x03\n" +
+	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xeb\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1307,8 +1251,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12#\n" +
 	"\brevealed\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
-	"\apatches\x18\x14 \x01(\x04R\apatches\x123\n" +
-	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpired\x126\n" +
+	"\apatches\x18\x14 \x01(\x04R\apatches\x121\n" +
+	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x126\n" +
 	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouchedB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1324,7 +1268,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1338,39 +1282,39 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Scan)(nil),              // 9: ledgerline.wire.Scan
 	(*Timelines)(nil),         // 10: ledgerline.wire.Timelines
 	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
-	(*TimeSpan)(nil),          // 12: ledgerline.wire.TimeSpan
-	(*BaseState)(nil),         // 13: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 14: ledgerline.v1.Table
-	(*Incarnation)(nil),       // 15: ledgerline.wire.Incarnation
-	(*Attempt)(nil),           // 16: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 17: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 18: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 19: ledgerline.v1.Unindexable
-	(*Era)(nil),               // 20: ledgerline.wire.Era
+	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 13: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 14: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 15: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 16: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 17: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 18: ledgerline.v1.Unindexable
+	(*Era)(nil),               // 19: ledgerline.wire.Era
+	(*api.TimeSpan)(nil),      // 20: ledgerline.v1.TimeSpan
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	14, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	2,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
-	15, // 4: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	14, // 4: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
 	0,  // 5: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	16, // 6: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	15, // 6: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	6,  // 7: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	17, // 8: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	18, // 9: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	16, // 8: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	17, // 9: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	4,  // 10: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
 	6,  // 11: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	18, // 12: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	17, // 13: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	19, // 14: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	20, // 15: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
-	12, // 16: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	16, // 17: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	17, // 12: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	16, // 13: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	18, // 14: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	19, // 15: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	20, // 16: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	15, // 17: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
 	9,  // 18: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
 	11, // 19: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	12, // 20: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	15, // 21: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	20, // 20: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	14, // 21: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1391,7 +1335,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

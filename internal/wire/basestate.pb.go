@@ -90,8 +90,10 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool   `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
-	Vouch         *Vouch `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Age   bool   `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	Vouch *Vouch `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// Every index shard is known to have no lost change, or to answer nothing from one.
+	Reconciled    bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *BaseCommand) GetVouch() *Vouch {
 		return x.Vouch
 	}
 	return nil
+}
+
+func (x *BaseCommand) GetReconciled() bool {
+	if x != nil {
+		return x.Reconciled
+	}
+	return false
 }
 
 // Vouch logs the crash vector under which the shard goes on.
@@ -1025,7 +1034,9 @@ type BaseState struct {
 	// The times in the request ids of all results that have expired.
 	Expired []*api.TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	// The crash vector of the last Vouch.
-	Vouched       []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// Since the last Vouch that began an era, nobody has logged `reconciled`.
+	Unreconciled  bool `protobuf:"varint,31,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,18 +1162,28 @@ func (x *BaseState) GetVouched() []*Incarnation {
 	return nil
 }
 
+func (x *BaseState) GetUnreconciled() bool {
+	if x != nil {
+		return x.Unreconciled
+	}
+	return false
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xfa\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x9a\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
 	"\x03age\x18\x05 \x01(\bR\x03age\x12,\n" +
-	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\"\x8e\x01\n" +
+	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\x12\x1e\n" +
+	"\n" +
+	"reconciled\x18\x15 \x01(\bR\n" +
+	"reconciled\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
@@ -1238,7 +1259,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xeb\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x8f\x04\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1253,7 +1274,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
 	"\apatches\x18\x14 \x01(\x04R\apatches\x121\n" +
 	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x126\n" +
-	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouchedB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\"\n" +
+	"\funreconciled\x18\x1f \x01(\bR\funreconciledB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once

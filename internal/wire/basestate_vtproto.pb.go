@@ -31,6 +31,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Trim = m.Trim
 	r.Age = m.Age
 	r.Vouch = m.Vouch.CloneVT()
+	r.Reconciled = m.Reconciled
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -389,6 +390,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.LogEnd = m.LogEnd
 	r.Revealed = m.Revealed
 	r.Patches = m.Patches
+	r.Unreconciled = m.Unreconciled
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -463,6 +465,9 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 		return false
 	}
 	if !this.Vouch.EqualVT(that.Vouch) {
+		return false
+	}
+	if this.Reconciled != that.Reconciled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1051,6 +1056,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 			}
 		}
 	}
+	if this.Unreconciled != that.Unreconciled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1090,6 +1098,18 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reconciled {
+		i--
+		if m.Reconciled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Vouch != nil {
 		size, err := m.Vouch.MarshalToSizedBufferVT(dAtA[:i])
@@ -2019,6 +2039,18 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unreconciled {
+		i--
+		if m.Unreconciled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2171,6 +2203,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Vouch != nil {
 		l = m.Vouch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Reconciled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2574,6 +2609,9 @@ func (m *BaseState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Unreconciled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2798,6 +2836,26 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconciled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reconciled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5172,6 +5230,26 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreconciled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unreconciled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

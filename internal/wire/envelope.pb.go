@@ -589,6 +589,7 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_Reconcile
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -848,6 +849,15 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetReconcile() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -938,6 +948,11 @@ type Request_AwaitIntents struct {
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
 }
 
+type Request_Reconcile struct {
+	// From a source that may have lost changes to an index shard: what does that have of it?
+	Reconcile bool `protobuf:"varint,71,opt,name=reconcile,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -979,6 +994,8 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_Reconcile) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1057,6 +1074,7 @@ type Reply struct {
 	//	*Reply_Inspect
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
+	//	*Reply_Reconcile
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1255,6 +1273,15 @@ func (x *Reply) GetChunk() *ChunkReply {
 	return nil
 }
 
+func (x *Reply) GetReconcile() *ReconcileReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1320,6 +1347,10 @@ type Reply_Chunk struct {
 	Chunk *ChunkReply `protobuf:"bytes,31,opt,name=chunk,proto3,oneof"`
 }
 
+type Reply_Reconcile struct {
+	Reconcile *ReconcileReply `protobuf:"bytes,71,opt,name=reconcile,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1349,6 +1380,8 @@ func (*Reply_Inspect) isReply_Result() {}
 func (*Reply_CheckReplicas) isReply_Result() {}
 
 func (*Reply_Chunk) isReply_Result() {}
+
+func (*Reply_Reconcile) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
@@ -1402,7 +1435,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xdd\t\n" +
+	"\x06ANSWER\x10\x03\"\xfd\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1431,11 +1464,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntentsB\x04\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x12\x1e\n" +
+	"\treconcile\x18G \x01(\bH\x00R\treconcileB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xac\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xed\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1456,7 +1490,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\tmarked_by\x18\t \x01(\x06B\f\xca\xf3\x18\bLeaderIDH\x00R\bmarkedBy\x129\n" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
-	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
+	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunk\x12?\n" +
+	"\treconcile\x18G \x01(\v2\x1f.ledgerline.wire.ReconcileReplyH\x00R\treconcileB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1524,6 +1559,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*InspectReply)(nil),             // 47: ledgerline.wire.InspectReply
 	(*api.CheckReplicasReply)(nil),   // 48: ledgerline.v1.CheckReplicasReply
 	(*ChunkReply)(nil),               // 49: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 50: ledgerline.wire.ReconcileReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1578,11 +1614,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	47, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
 	48, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
 	49, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	50, // 52: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1633,6 +1670,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_Reconcile)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -1650,6 +1688,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Inspect)(nil),
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
+		(*Reply_Reconcile)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -481,6 +481,15 @@ func (m *Request_AwaitIntents) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Reconcile) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Reconcile)(nil)
+	}
+	r := new(Request_Reconcile)
+	r.Reconcile = m.Reconcile
+	return r
+}
+
 func (m *Relay) CloneVT() *Relay {
 	if m == nil {
 		return (*Relay)(nil)
@@ -697,6 +706,15 @@ func (m *Reply_Chunk) CloneVT() isReply_Result {
 	}
 	r := new(Reply_Chunk)
 	r.Chunk = m.Chunk.CloneVT()
+	return r
+}
+
+func (m *Reply_Reconcile) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Reconcile)(nil)
+	}
+	r := new(Reply_Reconcile)
+	r.Reconcile = m.Reconcile.CloneVT()
 	return r
 }
 
@@ -1752,6 +1770,23 @@ func (this *Request_AwaitIntents) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Reconcile) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Reconcile)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Reconcile != that.Reconcile {
+		return false
+	}
+	return true
+}
+
 func (this *Relay) EqualVT(that *Relay) bool {
 	if this == that {
 		return true
@@ -2200,6 +2235,31 @@ func (this *Reply_CheckReplicas) EqualVT(thatIface isReply_Result) bool {
 				return false
 			}
 		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Reconcile) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Reconcile)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Reconcile, that.Reconcile; p != q {
+		if p == nil {
+			p = &ReconcileReply{}
+		}
+		if q == nil {
+			q = &ReconcileReply{}
+		}
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -3273,6 +3333,25 @@ func (m *Request_AwaitIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
+func (m *Request_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Reconcile {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb8
+	return len(dAtA) - i, nil
+}
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3758,6 +3837,27 @@ func (m *Reply_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Reconcile != nil {
+		size, err := m.Reconcile.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
 	}
 	return len(dAtA) - i, nil
 }
@@ -4327,6 +4427,15 @@ func (m *Request_AwaitIntents) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Request_Reconcile) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Relay) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4582,6 +4691,18 @@ func (m *Reply_CheckReplicas) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.CheckReplicas)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Reconcile) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Reconcile != nil {
+		l = m.Reconcile.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6753,6 +6874,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_AwaitIntents{AwaitIntents: b}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_Reconcile{Reconcile: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7664,6 +7806,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_CheckReplicas{CheckReplicas: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Reconcile); ok {
+				if err := oneof.Reconcile.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReconcileReply{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Reconcile{Reconcile: v}
 			}
 			iNdEx = postIndex
 		default:

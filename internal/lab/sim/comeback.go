@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -36,6 +37,63 @@ func (w *world) bringEmailBack(c *contest) {
 			return
 		}
 	}
+}
+
+// forgetEmailChange sets an account back to its old email, while the index shard of both emails goes on, and hears of that late.
+func (w *world) forgetEmailChange(c *contest) {
+	index := c.anyShard()
+	if index == nil {
+		return
+	}
+	for _, r := range w.view.TableNamed(users).Ranges {
+		behind := w.sparing(r.Shard, index.Id)
+		if behind == nil {
+			continue
+		}
+		account, old, next := w.accountOn(r.Shard), c.emailOn(index.Id, "old"), c.emailOn(index.Id, "new")
+		c.setEmail(account, old)
+		w.sleep(time.Second)
+		w.restoreAllBut(behind, r.Shard, w.upTo(8*time.Second), func() {
+			w.wait(5*time.Second, func() bool { return w.leaderOf(r.Shard) != behind.disk.node })
+			c.setEmail(account, next)
+			c.followEmail(c.newClient("follower"), account, old, next)
+		})
+		return
+	}
+}
+
+func (c *contest) emailOn(shard api.ShardID, prefix string) string {
+	x := c.index()
+	for n := 0; ; n++ {
+		email := fmt.Sprint(prefix, n)
+		if schema.BucketShard(x.Ranges, must(schema.NewIndex(c.view.TableNamed(users), x.Definition).Value(fields{"email": email}.Encode())), 0) == shard {
+			return email
+		}
+	}
+}
+
+// followEmail reads an account again and again. Whenever that has its old email, it logs in with both, and reads it once more.
+func (c *contest) followEmail(by *client, account fields, old, next string) {
+	if c.stopped {
+		return
+	}
+	c.after(between(c.schedule, 0, 100*time.Millisecond), func() { c.followEmail(by, account, old, next) })
+	losses := c.losses
+	ifOld := func(then func()) {
+		by.get(&api.GetRequest{Table: users, Key: account.Encode()}, func(reply *api.GetReply) {
+			if reply.GetVersion() != 0 && c.losses == losses && history.Decode(reply.Record)["email"] == old {
+				then()
+			}
+		})
+	}
+	ifOld(func() {
+		email := oneOf(c.schedule, old, next)
+		by.query(c.search(c.byEmail, fields{"email": email}), func(reply *api.QueryReply) {
+			if found := len(reply.GetRecords()) > 0; reply != nil && found != (email == old) {
+				ifOld(func() { c.fail("after a loss, a login with %s contradicts a get of %v", email, account) })
+			}
+		})
+	})
 }
 
 func (w *world) accountOn(shard api.ShardID) fields {

@@ -34,7 +34,7 @@ func (w *world) maybeDisaster(load *workload) {
 	case n >= 30 && n < 45:
 		strike = w.forgetSpread
 	case n >= 45 && len(w.machines) > 4:
-		strike = oneOf(w.schedule, w.forgetMarks, w.forgetChanges, w.bringEmailBack)
+		strike = oneOf(w.schedule, w.forgetMarks, w.forgetChanges, w.bringEmailBack, w.forgetEmailChange)
 	}
 	if strike == nil {
 		return

@@ -41,11 +41,15 @@ func (l *leader) vouchIfRebooted() {
 		v.Era, v.Timeline, v.Skipped = random.Uint64()|1, l.timeline, api.LSN(skippedLSNs+random.Uint64N(randomLSNs))
 	}
 	l.propose(&wire.BaseCommand{Vouch: v}, func(any) { l.vouching = false })
+	if v.Era != 0 {
+		l.beginReconciling()
+	}
 }
 
 func (m *machine) vouch(v *wire.Vouch) {
 	m.state.Vouched = v.Vector
 	if v.Era != 0 {
+		m.state.Unreconciled = true
 		m.beginEra(v.Era, v.Timeline, v.Skipped)
 	}
 }

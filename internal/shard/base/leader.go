@@ -40,7 +40,8 @@ type leader struct {
 	scanners                  []*scanner
 	defining, trimming, aging bool
 	vouching                  bool
-	// Requests that came before the table's definition.
+	reconciling               *reconciliation // nil unless an index may have changes that this shard has lost
+	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
 	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
@@ -59,6 +60,9 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
+	if m.state.Unreconciled {
+		l.beginReconciling()
+	}
 	l.vouchIfRebooted()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
@@ -74,6 +78,9 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.table.Dropping:
 		req.Fail(l.dropped())
+		return
+	case l.reconciling.holds(req):
+		l.early = append(l.early, req)
 		return
 	}
 	switch op := req.Op.(type) {
@@ -104,6 +111,7 @@ func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
 	l.vouchIfRebooted()
+	l.reconcile()
 	l.followCatalog()
 	l.startScans()
 	l.rescanIfMended(now)
@@ -142,10 +150,17 @@ func (l *leader) followCatalog() {
 	l.propose(&wire.BaseCommand{Define: table}, func(any) {
 		l.defining = false
 		l.forgetRemovedBuilds()
-		early := l.early
-		l.early = nil
-		for _, req := range early {
+		l.serveEarly()
+	})
+}
+
+// serveEarly offers the waiting requests again. Those that must still wait come back.
+func (l *leader) serveEarly() {
+	early := l.early
+	l.early = nil
+	for _, req := range early {
+		if !req.Answered() {
 			l.Serve(req)
 		}
-	})
+	}
 }

@@ -87,6 +87,9 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
 		return false
 	}
+	if !l.reconciling.allowsLease(b) {
+		return false
+	}
 	f.hearOf(to)
 	f.markUntil = now + leaseWait
 	return f.holder.marked == f.removals

@@ -18,6 +18,7 @@
 //	recent.go    telling that a request is new, without a read
 //	timelines.go  telling this shard's changes from any that it has lost
 //	eras.go      keeping the versions and tokens of lost changes from passing for others
+//	reconcile.go  holding answers back while an index may still have lost changes
 //	checksum.go  the form in which replicas compare it
 //	spans.go     the times of the request ids that it has forgotten
 //	reader.go    reads
@@ -177,6 +178,8 @@ func (m *machine) Apply(data []byte) any {
 		}
 	case c.Vouch != nil:
 		m.vouch(c.Vouch.CloneVT())
+	case c.Reconciled:
+		m.state.Unreconciled = false
 	case c.Trim != 0:
 		m.trim(c.Trim)
 	case c.Age:

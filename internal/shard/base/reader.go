@@ -62,6 +62,10 @@ func (l *leader) get(req *shard.Request, get *api.GetRequest) {
 		req.Fail(err)
 		return
 	}
+	if err := l.withheldAny(key); err != nil {
+		req.Fail(err)
+		return
+	}
 	reply := &wire.Reply{}
 	if stored := l.read(key); stored.Version == 0 {
 		reply.Error = l.notFound()
@@ -91,6 +95,10 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 	}
 	if read.TokenLsn > l.state.Lsn || wire.EraOf(l.timelines.Eras, read.TokenLsn) != read.TokenEra {
 		req.Fail(token.NoSuchWrite(l.id))
+		return
+	}
+	if err := l.withheldAny(read.Keys...); err != nil {
+		req.Fail(err)
 		return
 	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Read{Read: l.readKeys(read)}}, func(changed []byte) bool {
@@ -136,6 +144,7 @@ func prefetchPage(scan *api.ScanRequest) func(kv.Reader) {
 
 func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {
 	var from, last []byte
+	var withheld *api.Error
 	if len(scan.Cursor) > 0 {
 		from = append(bytes.Clone(scan.Cursor), 0)
 	}
@@ -149,8 +158,13 @@ func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {
 		reply.Versions = append(reply.Versions, stored.Version)
 		last = append(last[:0], key...)
 		size += len(stored.Record)
-		return true
+		withheld = l.withheld(key, stored.Record)
+		return withheld == nil
 	})
+	if withheld != nil {
+		req.Fail(withheld)
+		return
+	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
 		return bytes.Compare(changed, from) >= 0 && (reply.Cursor == nil || bytes.Compare(changed, reply.Cursor) <= 0)
 	})

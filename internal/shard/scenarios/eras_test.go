@@ -120,3 +120,73 @@ func TestACheckOnReadDoesNotDropTheRowOfALostWritesToken(t *testing.T) {
 	s.Run(wire.SourceLeaseTime)
 	x.list(lost).gets(api.Error_INVALID)
 }
+
+func TestARestoredShardWaitsOutTheLeasesOfAnIndexThatHasItsLostChanges(t *testing.T) {
+	s := begin(t)
+	emails, orders := s.ready(unique("email")), s.ready(openOrders())
+	restore := s.home("ann").BackUp()
+	s.put("ann", `"email":"a@x","merchant":1,"open":true,"at":0`).succeeds()
+	s.Run(tick)
+
+	cut := s.Hold(of(s.home("ann"), func(step *shardtest.Step) bool { return step.From != step.To }))
+	restore()
+	s.home("ann").FailOver() // The next leader must wait too.
+	s.get("ann").gets(api.Error_NOT_FOUND)
+	login, page := emails.lookUp("a@x").waits(tick), orders.list().waits(tick)
+	cut.Release()
+	s.expect(login.code() != ok || len(login.ids()) == 0, "the login finds a record that a get has denied")
+	s.expect(page.code() != ok || len(page.ids()) == 0, "the page has a record that a get has denied")
+}
+
+func TestARestoredShardWithholdsARecordThatAUniqueIndexMayDeny(t *testing.T) {
+	s, emails := annSignedUp(t)
+	handles, other := s.ready(unique("handle")), s.neighbours("ann", 1)[0]
+	s.put("ann", `"email":"a@x","handle":"ann"`).succeeds()
+	s.Run(time.Second)
+	restores := []func(){s.home("ann").BackUp(), handles.shard().BackUp()}
+	s.signUp("ann", "b@x").succeeds()
+	s.Run(tick)
+
+	cut := s.Hold(of(s.home("ann"), of(emails.shard(), func(*shardtest.Step) bool { return true })))
+	for _, restore := range restores {
+		restore()
+	}
+	for range 2 {
+		s.Run(time.Minute)
+		emails.lookUp("a@x").shows() // So nothing may show that Ann has it.
+		s.get("ann").gets(api.Error_UNAVAILABLE)
+		s.put("ann", `"email":"a@x","n":1`).gets(api.Error_UNAVAILABLE)
+		s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{}}}).gets(api.Error_UNAVAILABLE)
+		handles.lookUp("ann").gets(api.Error_UNAVAILABLE)
+		s.put(other, `"name":"no email"`).succeedsAtOnce()
+		s.get(other).succeedsAtOnce()
+		s.home("ann").FailOver()
+	}
+
+	cut.Release()
+	s.get("ann").succeeds()
+	emails.lookUp("a@x").gets(api.Error_INDEX_NOT_READY)
+	s.signUp("bob", "a@x").gets(api.Error_INDEX_NOT_READY)
+}
+
+func TestAfterAPowerCutAShardWaitsOnlyUntilItsIndexesHaveAnswered(t *testing.T) {
+	s, emails := annSignedUp(t)
+	powerCut(s.home("ann"))
+	s.Run(2 * tick)
+	s.get("ann").succeedsAtOnce()
+	emails.shard().Crash()
+	s.home("ann").FailOver()
+	s.get("ann").succeedsAtOnce()
+}
+
+func TestARestoredShardWithholdsARecordUntilItsUniqueIndexHasCaughtUp(t *testing.T) {
+	s, emails := annSignedUp(t)
+	s.Run(time.Second)
+	held := s.Hold(changes)
+	powerCut(s.home("ann"))
+	s.get("ann").gets(api.Error_UNAVAILABLE)
+	held.Release()
+	s.Run(2 * tick)
+	s.get("ann").succeedsAtOnce()
+	emails.lookUp("a@x").shows("ann")
+}

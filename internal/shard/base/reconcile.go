@@ -1,0 +1,138 @@
+package base
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A shard that begins an era may have lost changes that its indexes still have. An index shard that has not rebooted
+// does not know that, and would contradict the table in two ways.
+//
+//   - Under its last lease, it shows a row or a record that is lost. So the leader answers no client until that has run out.
+//   - A unique one takes a value for free that has come back with its record. No lease bounds
+//     that, so the leader withholds each record whose value belongs to such a shard.
+//
+// Both end for an index shard once it has said, after a barrier, that it has only changes which this shard has too,
+// or has logged that it is lost. After a mere power cut that takes a tick or two.
+
+const reconcileTimeout = 500 * time.Millisecond
+
+// reconciliation is a leader's progress with that. It is logged only when complete, so the next leader may ask all again.
+type reconciliation struct {
+	asking, agreed map[api.ShardID]bool
+	// holding is set while a shard that has not agreed may have a lease. Requests then wait, instead of failing, for a unique one too.
+	holding bool
+	// unique has the unique builds with a shard that has not agreed.
+	unique []*build
+}
+
+func (l *leader) beginReconciling() {
+	l.reconciling = &reconciliation{asking: map[api.ShardID]bool{}, agreed: map[api.ShardID]bool{}}
+	l.reconcile()
+}
+
+// reconcile goes by the view, since a build may be newer than the backup, or be replaced and still answer.
+func (l *leader) reconcile() {
+	r, view := l.reconciling, l.term.View()
+	if r == nil {
+		return
+	}
+	r.holding, r.unique = false, nil
+	table, leasesOver := view.Table(view.Shard(l.id).GetTable()), l.term.Now() >= l.electedAt+leaseWait
+	for _, x := range table.GetIndexes() {
+		if x.State == api.Index_FAILED || !x.Definition.Unique && (leasesOver || x.Definition.CheckOnRead) {
+			continue
+		}
+		awaited := false
+		for _, at := range x.Ranges {
+			if givenUp(view.Shard(at.Shard)) {
+				r.agreed[at.Shard] = true
+			}
+			if !r.agreed[at.Shard] {
+				awaited = true
+				l.askToAgree(r, at.Shard)
+			}
+		}
+		r.holding = r.holding || awaited && !leasesOver
+		if awaited && x.Definition.Unique {
+			r.unique = append(r.unique, &build{Index: x, schema: schema.NewIndex(table, x.Definition)})
+		}
+	}
+	if !r.holding && len(r.unique) == 0 {
+		l.reconciling = nil
+		l.propose(&wire.BaseCommand{Reconciled: true}, nil)
+	}
+	l.serveEarly()
+}
+
+// givenUp reports whether an operator has said that a shard will never answer again.
+func givenUp(s *api.Shard) bool {
+	members := s.GetMembers()
+	return len(members) > 0 && !slices.ContainsFunc(members, func(m *api.Member) bool { return !m.GivenUp && !slices.Contains(s.Joining, m.Replica) })
+}
+
+// askToAgree is called at every tick until the shard has agreed. One that has a lost change finds out by its own fetch.
+func (l *leader) askToAgree(r *reconciliation, to api.ShardID) {
+	if r.asking[to] {
+		return
+	}
+	r.asking[to] = true
+	l.term.Call(to, &wire.Request{Op: &wire.Request_Reconcile{Reconcile: true}}, reconcileTimeout, func(reply *wire.Reply) {
+		r.asking[to] = false
+		r.agreed[to] = reply.Error == nil && l.agrees(reply.GetReconcile())
+	})
+}
+
+// agrees asks more of a unique index: it must have logged the era. A backup may hold a commit
+// that the lost history abandoned, and the index has then ended its claim without any lost change.
+func (l *leader) agrees(index *wire.ReconcileReply) bool {
+	eras := l.timelines.Eras
+	return l.hasAllOf(index.Has) && (!index.Denies || !l.vouching && index.Has.Checkpoint > eras[len(eras)-1].After)
+}
+
+// holds reports whether a request must wait. Those of index shards that bring them up to date never do.
+func (r *reconciliation) holds(req *shard.Request) bool {
+	switch req.Op.(type) {
+	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
+		return r != nil && r.holding
+	}
+	return false
+}
+
+// allowsLease is false while an index shard could show under a lease what this shard holds back.
+func (r *reconciliation) allowsLease(b *build) bool {
+	return r == nil || !r.holding && !b.Definition.Unique
+}
+
+// withheld says why nobody may see or change a record yet, or is nil.
+func (l *leader) withheld(key, doc []byte) *api.Error {
+	r := l.reconciling
+	if r == nil {
+		return nil
+	}
+	for _, b := range r.unique {
+		if e, has, _ := b.entry(doc, key); has && !r.agreed[b.shardFor(e, 1)] {
+			return api.Errorf(api.Error_UNAVAILABLE, "the machines of shard %d have rebooted, and it waits for shard %d of unique index %q "+
+				"to confirm that the two still agree: see `ledgerline status`", l.id, b.shardFor(e, 1), b.Name)
+		}
+	}
+	return nil
+}
+
+// withheldAny is withheld for the records that some keys have now.
+func (l *leader) withheldAny(keys ...[]byte) *api.Error {
+	if l.reconciling == nil {
+		return nil
+	}
+	for _, key := range keys {
+		if err := l.withheld(key, l.read(key).Record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

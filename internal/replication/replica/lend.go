@@ -28,7 +28,7 @@ func (r *replica) handOn(to api.NodeID, q *wire.RejoinQuery) {
 	anchor := &wire.LogEnd{Term: r.applied.Term, Index: r.applied.Index}
 	if endsBefore(q.Fetch, anchor) {
 		if r.lender == nil {
-			r.lender = snapshot.NewSender(&r.set.snapshots, lending{r})
+			r.lender = snapshot.NewSender(&r.set.snapshots, lending{r}, false)
 		}
 		if !r.lender.Sending(q.From) && !r.set.snapshots.Busy() {
 			r.commitToEngine()
@@ -80,6 +80,8 @@ func (l lending) SendChunk(chunk *wire.SnapshotChunk) {
 	chunk.From = l.r.id
 	l.r.send(l.r.nodeOf(chunk.To), &wire.Envelope{Body: &wire.Envelope_SnapshotChunk{SnapshotChunk: chunk}})
 }
+
+func (l lending) Alive(id api.ReplicaID) bool { return !l.r.set.Peer(l.r.nodeOf(id)).Down }
 
 func (lending) SnapshotEnded(api.ReplicaID, bool) {}
 func (lending) SnapshotTooSlow(api.ReplicaID)     {}

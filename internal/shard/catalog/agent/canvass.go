@@ -76,6 +76,7 @@ func (a *agent) doubt() {
 	a.doubts++
 }
 
+// confirm reads, because a leader that has been deposed still answers heartbeats.
 func (a *agent) confirm() {
 	if a.confirmed || a.confirming || a.env.Now() < a.confirmAt {
 		return
@@ -88,7 +89,7 @@ func (a *agent) confirm() {
 		if delta == nil {
 			return
 		}
-		if a.learn(delta); doubts == a.doubts && a.env.View().Version >= delta.Version && !a.env.View().History().Skipped(delta.Version) {
+		if a.takeKeys(delta); doubts == a.doubts && a.has(delta) {
 			a.confirmed, a.heeded = true, nil
 			clear(a.excused)
 			a.publish()

@@ -26,6 +26,7 @@ type meetings struct {
 	// metAt holds the nodes that were told of the history within retryAfter, for having been met.
 	metAt     map[api.NodeID]time.Duration
 	metInTick int
+	asks      int // how often it has asked around
 }
 
 func (a *agent) Met(node api.NodeID) {
@@ -49,7 +50,8 @@ func (a *agent) tickMeetings() {
 // The copy can be so old that none of its nodes is left, so the strangers are asked too.
 func (a *agent) askAround() {
 	nodes := a.env.View().Nodes()
-	a.tellHistory(nodes[a.env.Rand().IntN(len(nodes))].Id, &wire.History{})
+	a.asks++ // In turn, since chance could pass the one right node over for long.
+	a.tellHistory(nodes[(int(a.Node.Id)+a.asks)%len(nodes)].Id, &wire.History{})
 	for _, node := range a.strangers {
 		a.tellHistory(node, &wire.History{})
 	}
@@ -83,4 +85,14 @@ func (a *agent) compare(from api.NodeID, told *wire.History) {
 	case topology.Forked:
 		a.meetRival(from, theirs, told.Led)
 	}
+}
+
+// has reports whether the view is the one that a delta leads to, or a later one of the same history.
+func (a *agent) has(delta *api.Delta) bool {
+	mine := a.env.View().History()
+	if delta.Since != 0 {
+		return mine.Version >= delta.Version && !mine.Skipped(delta.Version)
+	}
+	theirs := new(topology.View).Apply(delta).History()
+	return mine.Has(theirs.Era(), theirs.Version)
 }

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A revocation succeeds once every node has saved it. A node that has rebooted may have come back with a disk from
+// before that, so it accepts no API key until it has saved a view as new as one that cannot be so old: that of the catalog's
+// confirmed leader, or of a node whose own keys are not in doubt. No length of silence stands in for those.
+
+type keyDoubt struct {
+	// vouched is the version of such a view, or 0.
+	vouched uint64
+	askAt   time.Duration
+	asked   int
+}
+
+func (a *agent) confirmKeys() {
+	d := &a.keys
+	switch {
+	case a.env.KeysConfirmed():
+	case d.vouched != 0 && a.saved >= d.vouched:
+		a.env.ConfirmKeys()
+	case a.env.Now() >= d.askAt:
+		d.askAt = a.env.Now() + retryAfter
+		// The catalog has a start, since a node's answer is its whole view.
+		if nodes := a.env.View().Nodes(); d.asked > 0 {
+			a.tell(nodes[(int(a.Node.Id)+d.asked)%len(nodes)].Id, &wire.CatalogRequest{Op: &wire.CatalogRequest_DoubtKeys{DoubtKeys: a.Run}})
+		}
+		d.asked++
+	}
+}
+
+// vouchForKeys leaves out a node that is being drained, for which a revocation does not wait once it is silent.
+func (a *agent) vouchForKeys(to api.NodeID, run uint64) {
+	view := a.env.View()
+	if self := view.Node(a.Node.Id); a.env.KeysConfirmed() && self != nil && (self.State == api.Node_ACTIVE || self.State == api.Node_AWAY) {
+		a.tell(to, &wire.CatalogRequest{Op: &wire.CatalogRequest_KeysVouched{KeysVouched: &wire.KeysVouched{Run: run, Whole: view.Whole()}}})
+	}
+}
+
+func (a *agent) hearKeysVouched(vouched *wire.KeysVouched) {
+	if vouched.Run == a.Run && vouched.Whole != nil {
+		a.takeKeys(vouched.Whole)
+	}
+}
+
+func (a *agent) takeKeys(delta *api.Delta) {
+	if a.learn(delta); a.keys.vouched == 0 && a.has(delta) {
+		a.keys.vouched = delta.Version
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // Some rules matter only in a coincidence that faults at random bring about once in thousands of schedules.
-// So two seeds in 25 have their losses chosen for them. All their other faults are drawn as usual.
+// So a few seeds in 25 have their losses chosen for them. All their other faults are drawn as usual.
 
 // An aim is the size of a cluster, and what befalls its suspect in each act.
 type aim struct {
@@ -31,6 +31,8 @@ func aimOf(seed uint64) *aim {
 		return aimAt(3, (*workload).damageTwoLogs, (*workload).damageDisk, (*workload).damageTwoLogs)
 	case 16: // These are the seeds of brokenLinks, which chooses its own losses.
 		return aimAt(3 + int(seed/25%4))
+	case 22:
+		return &aim{machines: 3 + int(seed/25%2), losses: []func(*workload){(*workload).forgetMidMove}, absentAfter: time.Second / 2}
 	case 19:
 		rare := []*aim{
 			aimAt(3, (*workload).damageLog, (*workload).loseBesideRestarts),

@@ -81,7 +81,9 @@ func (w *world) othersThan(m *machine) []*machine {
 
 func (m *machine) copyDisk() *disk {
 	m.note("the disk of %s is copied", m)
-	return m.image()
+	copied := m.image()
+	copied.applied = m.applied()
+	return copied
 }
 
 func (m *machine) setBack(old *disk) {

@@ -55,6 +55,10 @@ type machine struct {
 	stranded api.ShardID
 	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
 	parted api.ShardID
+	// astray says that its disk is of a history that the others have been set back from, and may have left.
+	astray bool
+	// replaying says that its logs are, though its view may not show that. It is to apply them only to find that out.
+	replaying bool
 }
 
 // disk is all that a node keeps in its directory.
@@ -67,6 +71,8 @@ type disk struct {
 	hasLog bool
 	// used holds the replicas that have applied an entry here.
 	used map[api.ReplicaID]bool
+	// applied holds, for a copy, how many commands of each shard the original had applied.
+	applied map[api.ShardID]uint64
 }
 
 // process is one run of a node.
@@ -190,7 +196,8 @@ func (m *machine) start(run uint64) {
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
-			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Disk: m.space, Save: func(view *api.Delta) { d.view = view }})
+			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Expelled: p.expel, Outnumbered: p.outnumbered,
+				Disk: m.space, Save: func(view *api.Delta) { d.view = view }})
 		},
 		Disk:               m.space,
 		Cold:               func() bool { return run%4 == 0 },
@@ -320,7 +327,7 @@ func (p *process) turn() {
 		p.alarmAt = at
 		p.after(at-p.now, p.wake)
 	}
-	if view := p.host.View(); view.Version > p.view.Version {
+	if view := p.host.View(); !p.strays() && view.History().Compare(p.view.History()) == topology.Ahead {
 		p.watchFormat(view)
 		p.view = view
 	}

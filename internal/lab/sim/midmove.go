@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -40,9 +41,50 @@ func (w *world) giveUpMidMove() {
 	}
 }
 
+// forgetMidMove aims an old disk at one step of a move. From that step on, one member hears nothing of a shard, while the others go on.
+// Then their leader is set back. Often a voter is down and demoted meanwhile, so that a bare majority makes each step.
+func (w *world) forgetMidMove() {
+	const moveWithin = 8 * time.Second
+	others := w.othersThan(nil)
+	if w.chance(70) {
+		others[0].keepDown(moveWithin+longest, w.chance(50))
+	}
+	w.addMachine()
+	w.inject(time.Second, func() { w.drain(others[1], moveWithin) })
+	w.faultsUntil = max(w.faultsUntil, w.now+moveWithin)
+	w.during(moveWithin, func() { w.onChange = nil })
+
+	steps, aimedAt := map[api.ShardID]int{}, between(w.schedule, 1, 7)
+	w.onChange = func(shard api.ShardID, leader *machine, _ *wire.GroupChange) {
+		if steps[shard]++; steps[shard] < aimedAt {
+			return
+		}
+		w.onChange = nil
+		w.after(0, func() {
+			members := slices.DeleteFunc(w.holders(shard), func(m *machine) bool { return m == leader || m.process == nil })
+			if len(members) > 0 && leader.process != nil {
+				w.partAndSetBack(shard, members[0], leader, between(w.schedule, time.Second/10, time.Second))
+			}
+		})
+	}
+}
+
+func (w *world) partAndSetBack(shard api.ShardID, behind, leader *machine, d time.Duration) {
+	w.note("for %v: %s hears nothing of shard %d", d, behind, shard)
+	old := leader.copyDisk()
+	w.suspect, behind.parted = leader, shard
+	w.faultsUntil = max(w.faultsUntil, w.now+d+2*time.Second)
+	w.during(d, func() {
+		leader.setBack(old)
+		behind.parted = 0
+	})
+}
+
 func (p *process) springTrap(shard api.ShardID, e *raftpb.Entry) {
 	switch change := changeIn(e); {
 	case change == nil || p.truths[shard].leader() != p:
+	case p.onChange != nil:
+		p.onChange(shard, p.machine, change)
 	case kindOf(change) == membership.Remove && p.onRemoval != nil:
 		p.onRemoval(shard, p.machine, change.Member.Replica)
 	case kindOf(change) == membership.Promote && p.onPromotion != nil:

@@ -21,6 +21,8 @@ func (w *world) maybeDisaster(load *workload) {
 	var strike func(*contest)
 	switch n := w.rand.IntN(100); {
 	case len(w.processes()) < len(w.machines):
+	case w.forgetting != nil:
+		strike = func(*contest) { w.forgetting(w) }
 	case n < 15 && len(w.machines) > 3: // With three machines, the latest backup has every shard.
 		strike = func(*contest) { w.restore(w.othersThan(nil)) }
 	case n >= 15 && n < 25 && len(w.machines) > 4:
@@ -52,9 +54,12 @@ func (w *world) maybeDisaster(load *workload) {
 
 // restore sets some machines back, each to a backup of its own.
 func (w *world) restore(machines []*machine) {
-	version := w.view.Version
-	backups := map[*machine]*disk{}
+	backups, changeAt := map[*machine]*disk{}, w.rand.IntN(len(machines))
 	for i, m := range machines {
+		if i == changeAt && i > 0 {
+			oneOf(w.schedule, w.addMachine, w.addIndex, w.drainOne)()
+			w.sleep(w.upTo(3 * time.Second))
+		}
 		w.sleep(w.upTo(100 * time.Millisecond))
 		if i == len(w.machines)-1 {
 			w.sleep(w.upTo(3 * time.Second))
@@ -62,32 +67,31 @@ func (w *world) restore(machines []*machine) {
 		backups[m] = m.copyDisk()
 	}
 	// New writes get the time to overtake the lost ones.
-	w.setAllBack(backups, version, w.upTo(8*time.Second))
+	w.setAllBack(backups, w.upTo(8*time.Second))
 }
 
-// setAllBack restores some backups together, unless the catalog has gone beyond their version.
+func (w *world) addIndex() {
+	create := &api.CreateIndex{Name: &api.IndexName{Table: orders, Index: "by_amount"}, Definition: &api.IndexDefinition{Partition: []string{"amount"}, Shards: 2}}
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}, nil)
+}
+
+// setAllBack restores some backups together, whatever the catalog has done since.
 // Fetches are then held for a while, and some other machines may be down meanwhile.
-func (w *world) setAllBack(backups map[*machine]*disk, version uint64, fetchesHeld time.Duration, absent ...*machine) {
+func (w *world) setAllBack(backups map[*machine]*disk, fetchesHeld time.Duration, absent ...*machine) {
 	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
 	if len(machines) < len(w.machines) {
 		w.holdingGrants = true
 		w.sleep(between(w.schedule, time.Second/4, time.Second/2))
 		w.holdingGrants = false
 	}
-	if w.view.Version != version || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil }) {
+	if !w.await("every machine to run", func() bool { return len(w.processes()) == len(w.machines) }) {
 		return
 	}
-	w.note("%v are restored from their backups", machines)
-	w.stats.Restores++
-	for _, m := range machines {
-		m.crash(true)
-		m.disk = backups[m]
-	}
+	w.putBack(backups)
 	for _, m := range absent {
 		m.crash(w.chance(50))
 		defer m.boot()
 	}
-	w.forgetTruths(func(s *api.Shard) bool { return s.GetId() != w.spared && w.mayLoseWrites(s, machines) })
 	w.fetchesHeldUntil = w.now + fetchesHeld
 	for _, m := range w.machines {
 		if m.parted = 0; backups[m] != nil {
@@ -172,7 +176,7 @@ func (w *world) restartLeader(shard api.ShardID) {
 
 // restoreAllBut keeps one replica of a shard from hearing of something, and then sets the others' machines back to before it.
 func (w *world) restoreAllBut(behind *machine, shard api.ShardID, fetchesHeld time.Duration, happen func()) {
-	version, backups := w.view.Version, map[*machine]*disk{}
+	backups := map[*machine]*disk{}
 	for _, m := range w.holders(shard) {
 		if m != behind {
 			backups[m] = m.copyDisk()
@@ -183,7 +187,7 @@ func (w *world) restoreAllBut(behind *machine, shard api.ShardID, fetchesHeld ti
 	happen()
 	w.sleep(1500 * time.Millisecond)
 	w.losingPushes = true
-	w.setAllBack(backups, version, fetchesHeld)
+	w.setAllBack(backups, fetchesHeld)
 }
 
 // restoreIndexShard sets back only the machines of one shard of emails. Writes on the others may hold claims that it forgets.
@@ -239,7 +243,6 @@ func (w *world) restoreTwoOfFive(*contest) {
 	behind, three := others[:2], []*machine{leader, others[2], others[3]}
 	w.rand.Shuffle(len(three), func(i, j int) { three[i], three[j] = three[j], three[i] })
 	absent, backups := three[0], map[*machine]*disk{three[1]: three[1].copyDisk(), three[2]: three[2].copyDisk()}
-	version := w.view.Version
 	for _, m := range behind {
 		m.parted = s.Id
 	}
@@ -247,14 +250,14 @@ func (w *world) restoreTwoOfFive(*contest) {
 	w.sleep(time.Second / 2)
 	w.spared = s.Id
 	w.note("shard %d must lose nothing", s.Id)
-	w.setAllBack(backups, version, 0, absent)
+	w.setAllBack(backups, 0, absent)
 }
 
 // forgetPromotion copies the disks of two of a shard's three replicas while the third is demoted. That returns, and is needed for every write
 // from then on. The two are then set back while it is down. It has all that they forget, so this shard must lose nothing.
 func (w *world) forgetPromotion(*contest) {
 	s := oneOf(w.schedule, w.view.Shards()...)
-	t, version := w.truths[s.Id], w.view.Version
+	t := w.truths[s.Id]
 	if len(s.Members) != api.DefaultReplicas || s.Kind == api.Shard_CATALOG || t.leader() == nil {
 		return
 	}
@@ -272,7 +275,7 @@ func (w *world) forgetPromotion(*contest) {
 	w.sleep(2 * time.Second)
 	w.spared = s.Id
 	w.note("shard %d must lose nothing", s.Id)
-	w.setAllBack(backups, version, 0, returner)
+	w.setAllBack(backups, 0, returner)
 }
 
 // withoutParted takes from a frame what passes between a parted replica and its fellows.

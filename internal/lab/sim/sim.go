@@ -36,6 +36,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 const (
@@ -128,6 +129,8 @@ type world struct {
 	onRemoval func(shard api.ShardID, leader *machine, removed api.ReplicaID)
 	// onPromotion is the same for a promotion.
 	onPromotion func(shard api.ShardID, leader *machine)
+	// onChange is the same for any change of a group.
+	onChange func(shard api.ShardID, leader *machine, change *wire.GroupChange)
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the restart rule's messages
@@ -195,6 +198,8 @@ type settings struct {
 	dropping bool
 	// aim is nil unless the losses are chosen for a rare coincidence.
 	aim *aim
+	// forgetting, unless nil, is the disaster that the schedule ends with.
+	forgetting func(*world)
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -236,6 +241,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		dropping:           seed%25 == 9,
 		twinBuilds:         seed%5 == 2,
 		aim:                aimOf(seed),
+		forgetting:         forgettingOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
 		grown:              s.chance(15),

@@ -34,6 +34,8 @@ type truth struct {
 	altered bool
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
+	// witnessed is how many commands some disk that is left had applied, when others were set back.
+	witnessed uint64
 	// lastLoss is the number of the latest disaster in which the shard may have lost writes, or 0.
 	lastLoss int
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
@@ -89,6 +91,9 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 
 func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
 	p.machine.disk.used[replica] = true
+	if p.strays() {
+		return
+	}
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
 	if first, ok := entries[e.GetIndex()]; ok && first != digest && !p.truths[id].forked {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
@@ -134,6 +139,7 @@ func (w *watched) Apply(command []byte) any {
 	w.digest = w.digest*31 + xxhash.Sum64(command)
 	t := w.truth
 	if t.partial {
+		w.commands++
 		return w.Machine.Apply(plain)
 	}
 	first := w.commands == uint64(len(t.digests))
@@ -162,6 +168,8 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	switch {
 	case t.leaders[number] != nil:
 		p.fail("shard %d has two leaders in term %d: %s and %s", w.id, number, t.leaders[number].machine, p.machine)
+	case w.commands < t.witnessed:
+		p.fail("shard %d has lost commands that a disk still has: %s leads with %d of %d", w.id, p.machine, w.commands, t.witnessed)
 	case number > t.term && w.commands < uint64(len(t.digests)):
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}

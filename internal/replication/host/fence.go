@@ -30,11 +30,14 @@ func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	if heeded := h.standing.Load().Heeded; heeded != nil && !heeded[from] {
 		return nil
 	}
-	if history := h.View().History(); frame.Era == history.Era() || history.Has(frame.Era, frame.Version) {
-		return frame.Envelopes
-	}
-	if h.control.lane.Backlog() <= maxBacklog {
+	view := h.View()
+	history := view.History()
+	foreign := frame.Era != history.Era() && !history.Has(frame.Era, frame.Version)
+	if (foreign || frame.Version > view.Version && view.Node(from) == nil) && h.control.lane.Backlog() <= maxBacklog {
 		h.Met(from)
+	}
+	if !foreign {
+		return frame.Envelopes
 	}
 	// A catalog answers only those who are of its history.
 	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {

@@ -149,9 +149,10 @@ func (s *State) ToFetchFrom(f Facts) (lender api.ReplicaID) {
 }
 
 // Asked notes a question whose vector has been merged. The asker does not go on without this disk.
-func (s *State) Asked(from api.ReplicaID) {
-	if i := s.vector.of(from); i != nil && s.recovery != nil {
-		s.recovery.known = s.recovery.known.with(i)
+// It is asked in turn while this replica is in doubt, since it may be of a group that no other disk remembers.
+func (s *State) Asked(by *api.Member) {
+	if i := s.vector.of(by.Replica); i != nil && s.recovery != nil {
+		s.recovery.known, s.recovery.askers = s.recovery.known.with(i), s.union(s.recovery.askers, by)
 	}
 }
 

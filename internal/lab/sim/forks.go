@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The disasters here restore most of the catalog, or of a shard, to before its replicas moved. No shard may lose what some disk
+// that is left had applied, if the restored catalog lists that disk's node or can hear it. Otherwise history forks, and the
+// machine that comes back from the lost branch must do no harm to the one that serves.
+
+// forgettingOf returns the disaster that one seed in five ends with, or nil. It goes by the seed, so that a search can play one kind alone.
+func forgettingOf(seed uint64) func(*world) {
+	if seed%5 != 1 {
+		return nil
+	}
+	all := []func(*world){(*world).loseBranch, (*world).forgetMove, (*world).forgetReturn, (*world).restoreMidMove, (*world).returnLaterBackup}
+	return all[seed/5%uint64(len(all))]
+}
+
+// loseBranch sets every machine back to before another joined, while that one is down. Then it comes back.
+func (w *world) loseBranch() {
+	if len(w.machines) == maxMachines {
+		return
+	}
+	backups, later := w.copyDisks(w.machines), w.newMachine()
+	later.boot()
+	w.await("the newcomer to join", func() bool { return later.process != nil })
+	w.sleep(w.upTo(4 * time.Second))
+	later.crash(w.chance(20))
+	later.astray = true
+	w.putBack(backups)
+	w.bootAll(backups)
+	if w.chance(50) { // It comes just as the catalog goes on.
+		w.sleep(between(w.schedule, 1500*time.Millisecond, 3*time.Second))
+	} else {
+		w.sleep(w.upTo(8 * time.Second))
+	}
+	later.boot()
+	w.sleep(w.upTo(time.Second))
+	if t := w.truths[oneOf(w.schedule, w.view.Shards()...).Id]; t != nil && t.leader() != nil { // A leader leaves no occasion for a vote.
+		t.leader().machine.keepDown(0, false)
+	}
+	w.sleep(3 * time.Second)
+}
+
+// forgetReturn sets the others back to when a machine had been given up. It has returned and been filled since, and is down when they start.
+func (w *world) forgetReturn() {
+	later := oneOf(w.schedule, w.machines...)
+	if !w.giveUpWhole(later) {
+		return
+	}
+	backups := w.copyDisks(w.othersThan(later))
+	later.held--
+	later.boot()
+	w.sleep(w.upTo(6 * time.Second))
+	w.putBack(backups)
+	later.crash(w.chance(50))
+	w.bootAll(backups)
+	w.sleep(w.upTo(6 * time.Second))
+	later.boot()
+	w.sleep(3 * time.Second)
+}
+
+// forgetMove sets the machines of one shard back to before one of them was drained. The others may be down when those start.
+func (w *world) forgetMove() {
+	if len(w.machines) <= w.view.MostReplicas() {
+		return
+	}
+	restored := w.holders(oneOf(w.schedule, w.view.Shard(api.CatalogShard), oneOf(w.schedule, w.view.Shards()...)).Id)
+	backups := w.copyDisks(restored)
+	w.drain(oneOf(w.schedule, restored...), settleTimeout)
+	w.sleep(w.upTo(6 * time.Second))
+	if w.chance(30) { // The one that has left may have deleted its replica for good.
+		delete(backups, restored[0])
+	}
+	w.putBack(backups)
+	if w.chance(70) {
+		for _, m := range w.machines {
+			m.crash(false)
+		}
+	}
+	w.bootAll(backups)
+	w.sleep(w.upTo(4 * time.Second))
+	for _, m := range w.machines {
+		m.boot()
+	}
+	w.sleep(3 * time.Second)
+}
+
+// restoreMidMove sets every machine back to a backup of its own, all made while one was being drained.
+func (w *world) restoreMidMove() {
+	if len(w.machines) <= w.view.MostReplicas() {
+		return
+	}
+	w.drain(oneOf(w.schedule, w.machines...), settleTimeout)
+	backups := map[*machine]*disk{}
+	for _, m := range w.othersThan(nil) {
+		w.sleep(oneOf(w.schedule, 0, w.upTo(time.Second)))
+		backups[m] = m.copyDisk()
+	}
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.sleep(5 * time.Second)
+}
+
+// returnLaterBackup restores every machine, and once they have gone on restores one of them again, from a backup of the history that they left.
+func (w *world) returnLaterBackup() {
+	backups, m := w.copyDisks(w.machines), oneOf(w.schedule, w.machines...)
+	w.sleep(w.upTo(2 * time.Second))
+	later, version := m.copyDisk(), m.process.host.View().Version
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.sleep(8 * time.Second)
+	w.await("every replica to rejoin", func() bool {
+		return !slices.ContainsFunc(w.processes(), func(p *process) bool { return p.host.Rejoining() > 0 })
+	})
+	m.crash(true)
+	m.disk, m.astray = later, w.view.History().Skipped(version)
+	m.replaying = true
+	m.boot()
+	w.sleep(5 * time.Second)
+	m.replaying = false
+}
+
+// giveUpWhole keeps a machine down, and gives it up. It reports whether the cluster has gone on without it.
+func (w *world) giveUpWhole(m *machine) bool {
+	m.crash(w.chance(50))
+	m.held++
+	w.note("%s is given up", m)
+	w.givingUp = true
+	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
+	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
+	w.await("the give-up", func() bool { return !w.givingUp })
+	w.sleep(w.upTo(4 * time.Second))
+	return w.err == nil
+}
+
+func (w *world) copyDisks(machines []*machine) map[*machine]*disk {
+	backups := map[*machine]*disk{}
+	for _, m := range machines {
+		backups[m] = m.copyDisk()
+	}
+	return backups
+}
+
+func (w *world) bootAll(backups map[*machine]*disk) {
+	for _, m := range w.machines {
+		if backups[m] != nil {
+			m.boot()
+		}
+	}
+}
+
+// putBack switches some machines off, and gives them their backups. What the world knows goes back to what some disk still has.
+func (w *world) putBack(backups map[*machine]*disk) {
+	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
+	w.note("%v are restored from their backups", machines)
+	w.stats.Restores++
+	witnessed, newest := map[api.ShardID]uint64{}, &topology.View{}
+	for _, m := range w.machines {
+		applied := m.applied()
+		if backups[m] != nil {
+			m.crash(true)
+			m.disk, applied = backups[m], backups[m].applied
+		}
+		if m.astray || m.disk.view == nil {
+			continue
+		}
+		if view := new(topology.View).Apply(m.disk.view); view.Version > newest.Version {
+			newest = view
+		}
+		for id, commands := range applied {
+			witnessed[id] = max(witnessed[id], commands)
+		}
+	}
+	before := w.view
+	w.forgetTruths(func(s *api.Shard) bool {
+		return s.GetId() != w.spared && (w.mayLoseWrites(s, machines) || w.mayLoseWrites(newest.Shard(s.GetId()), machines) || s.Version > oldest(backups))
+	})
+	for _, id := range slices.Sorted(maps.Keys(witnessed)) {
+		w.truths[id].witnessed = witnessed[id]
+	}
+	if w.mayLoseWrites(before.Shard(api.CatalogShard), machines) || before.Shard(api.CatalogShard).Version > oldest(backups) {
+		w.view, w.altered = newest, 0
+	}
+}
+
+// oldest returns the version of the oldest view among some backups. A shard whose plan is newer may have had other members then.
+func oldest(backups map[*machine]*disk) uint64 {
+	var versions []uint64
+	for _, d := range backups {
+		versions = append(versions, d.view.GetVersion())
+	}
+	return slices.Min(versions)
+}
+
+// applied returns how many commands the machine's replicas have applied, of those that its view lists and has not given up.
+func (m *machine) applied() map[api.ShardID]uint64 {
+	applied := map[api.ShardID]uint64{}
+	if p := m.process; p != nil {
+		for id, r := range p.replicas {
+			if slices.ContainsFunc(p.host.View().Shard(id).GetMembers(), func(member *api.Member) bool {
+				return member.Node == p.node && !member.GivenUp && m.disk.used[member.Replica]
+			}) {
+				applied[id] = r.commands
+			}
+		}
+	}
+	return applied
+}
+
+// strays reports whether what a process applies may be of a history that the others have left.
+func (p *process) strays() bool {
+	if m := p.machine; m.astray && p.host != nil && p.view.Node(p.node) != nil && p.host.View().History().Compare(p.view.History()) == topology.Same {
+		m.astray = false // It has called in time.
+	}
+	return p.machine.astray || p.machine.replaying
+}
+
+// expel sets a store aside, which only one of a lost branch or one that the catalog has forgotten may need.
+func (p *process) expel() {
+	m := p.machine
+	if !m.astray && p.view.Node(p.node) != nil {
+		p.fail("%s sets an intact store aside", m)
+	}
+	p.later(0, func() {
+		m.note("%s sets its store aside", m)
+		m.crash(false)
+		m.replaceDisk()
+		m.astray = false
+		m.boot()
+	})
+}
+
+func (p *process) outnumbered() {
+	p.fail("%s stops serving, for a fork in which it is on the larger side", p.machine)
+}

@@ -25,6 +25,7 @@ func (w *world) settle(when string) bool {
 			w.mendDuplicates()
 		}
 		if w.now > deadline {
+			w.tellReplicas(reports)
 			w.fail("the cluster does not settle %s: %s", when, problem)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"runtime/debug"
 	"strings"
 
@@ -26,6 +27,8 @@ func (s *schedule) note(format string, args ...any) {
 	_, _ = fmt.Fprint(s.digest, s.now, line)
 	s.tell(line)
 }
+
+func (s *schedule) tellf(format string, args ...any) { s.tell(fmt.Sprintf(format, args...)) }
 
 func (s *schedule) tell(line string) {
 	if s.trace.To != nil {
@@ -80,4 +83,23 @@ func (w logWatcher) Handle(ctx context.Context, r slog.Record) error {
 		w.machine.fail("%s ignores a hand-over: %s", w.machine, r.Message)
 	}
 	return w.Handler.Handle(ctx, r)
+}
+
+// tellReplicas shows where each replica of the traced shard stands.
+func (w *world) tellReplicas(reports []*wire.Report) {
+	short := func(members []*api.Member) (all []string) {
+		for _, m := range members {
+			all = append(all, fmt.Sprint(m.Replica, "@", m.Node, map[bool]string{true: " leaving"}[m.Leaving], map[bool]string{true: " given up"}[m.GivenUp]))
+		}
+		return all
+	}
+	id := w.trace.Shard
+	w.tellf("plan of shard %d: %q, version %d", id, short(w.view.Shard(id).GetMembers()), w.view.Shard(id).GetVersion())
+	for _, p := range w.processes() {
+		if meta, g, pending := p.stored(id); meta != nil {
+			w.tellf("node %d: voters %q, learners %q, demoted %d, index %d, placement %d; rejoining %v, damaged %v; logged %v; vector %v",
+				p.node, short(g.GetVoters()), short(g.GetLearners()), g.GetDemoted(), g.GetIndex(), g.GetPlacementVersion(), meta.Rejoining, meta.Damaged, pending, meta.Vector)
+		}
+	}
+	w.tellf("reports: %v", slices.DeleteFunc(slices.Clone(reports), func(r *wire.Report) bool { return r.Shard != id }))
 }

@@ -55,7 +55,7 @@ func (s *Set) reopen(closed *replica) *replica {
 }
 
 func (r *replica) soleVoter() bool {
-	voters := r.voters()
+	voters := r.votersOf(r.rejoin.NewestGroup(r.facts()))
 	return len(voters) == 1 && voters[0].Replica == r.id
 }
 

@@ -1426,8 +1426,10 @@ type SnapshotChunk struct {
 	// The first chunk has only this: the state's Applied.
 	Position []byte `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// In order. Either all of them have pairs, or all have digests and adjoin.
-	Blocks        []*SnapshotBlock `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Last          bool             `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	Blocks []*SnapshotBlock `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Last   bool             `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	// All but the first chunk repeat this from its answer.
+	Reception     uint64 `protobuf:"fixed64,9,opt,name=reception,proto3" json:"reception,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1520,13 @@ func (x *SnapshotChunk) GetLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetReception() uint64 {
+	if x != nil {
+		return x.Reception
+	}
+	return 0
+}
+
 // SnapshotBlock is all that a state has in a range of keys, or a digest of that.
 type SnapshotBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1596,7 +1605,9 @@ type SnapshotAck struct {
 	// For the first chunk: earlier transfers have left keys up to this one.
 	HeldThrough []byte `protobuf:"bytes,4,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
 	// For digests: a bit for each block that has to be sent.
-	Differing     uint64 `protobuf:"fixed64,5,opt,name=differing,proto3" json:"differing,omitempty"`
+	Differing uint64 `protobuf:"fixed64,5,opt,name=differing,proto3" json:"differing,omitempty"`
+	// For the first chunk: a random number for the follower's side of the transfer, which it may forget and begin again.
+	Reception     uint64 `protobuf:"fixed64,6,opt,name=reception,proto3" json:"reception,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,6 +1673,13 @@ func (x *SnapshotAck) GetHeldThrough() []byte {
 func (x *SnapshotAck) GetDiffering() uint64 {
 	if x != nil {
 		return x.Differing
+	}
+	return 0
+}
+
+func (x *SnapshotAck) GetReception() uint64 {
+	if x != nil {
+		return x.Reception
 	}
 	return 0
 }
@@ -1934,7 +1952,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
 	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
-	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\"\x8f\x02\n" +
+	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\"\xad\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1943,18 +1961,20 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\fR\bposition\x126\n" +
 	"\x06blocks\x18\a \x03(\v2\x1e.ledgerline.wire.SnapshotBlockR\x06blocks\x12\x12\n" +
-	"\x04last\x18\b \x01(\bR\x04last\"e\n" +
+	"\x04last\x18\b \x01(\bR\x04last\x12\x1c\n" +
+	"\treception\x18\t \x01(\x06R\treception\"e\n" +
 	"\rSnapshotBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05pairs\x18\x03 \x01(\fR\x05pairs\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xa0\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xbe\x01\n" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
-	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\"\xba\x02\n" +
+	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xba\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +

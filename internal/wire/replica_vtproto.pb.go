@@ -504,6 +504,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Transfer = m.Transfer
 	r.Sequence = m.Sequence
 	r.Last = m.Last
+	r.Reception = m.Reception
 	if rhs := m.Position; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -572,6 +573,7 @@ func (m *SnapshotAck) CloneVT() *SnapshotAck {
 	r.Sequence = m.Sequence
 	r.Refused = m.Refused
 	r.Differing = m.Differing
+	r.Reception = m.Reception
 	if rhs := m.HeldThrough; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1377,6 +1379,9 @@ func (this *SnapshotChunk) EqualVT(that *SnapshotChunk) bool {
 	if this.Last != that.Last {
 		return false
 	}
+	if this.Reception != that.Reception {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1434,6 +1439,9 @@ func (this *SnapshotAck) EqualVT(that *SnapshotAck) bool {
 		return false
 	}
 	if this.Differing != that.Differing {
+		return false
+	}
+	if this.Reception != that.Reception {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2873,6 +2881,12 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reception != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reception))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Last {
 		i--
 		if m.Last {
@@ -3021,6 +3035,12 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reception != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reception))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.Differing != 0 {
 		i -= 8
@@ -3783,6 +3803,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	if m.Last {
 		n += 2
 	}
+	if m.Reception != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3833,6 +3856,9 @@ func (m *SnapshotAck) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Differing != 0 {
+		n += 9
+	}
+	if m.Reception != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -7313,6 +7339,16 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reception", wireType)
+			}
+			m.Reception = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reception = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7628,6 +7664,16 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Differing = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reception", wireType)
+			}
+			m.Reception = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reception = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

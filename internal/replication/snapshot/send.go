@@ -47,6 +47,7 @@ type transfer struct {
 	state kv.Snapshot
 	log   *CatchUpLog
 
+	reception   uint64
 	heldThrough []byte
 	next        []byte      // the first key not yet read
 	ahead       []*outgoing // read, and not yet sent
@@ -140,7 +141,7 @@ func (tr *transfer) adjustWindow(took time.Duration) {
 func (s *Sender) followUp(tr *transfer, o *outgoing) {
 	s.earn(tr.log, o.size)
 	if o.Sequence == 0 {
-		tr.heldThrough = o.ack.HeldThrough
+		tr.reception, tr.heldThrough = o.ack.Reception, o.ack.HeldThrough
 	}
 	var differing []*wire.SnapshotBlock
 	for i, b := range o.withheld {
@@ -244,7 +245,7 @@ func (s *Sender) sendNext(tr *transfer) {
 }
 
 func (s *Sender) send(tr *transfer, o *outgoing) {
-	o.To, o.Transfer, o.Sequence = tr.to, tr.id, tr.sequence
+	o.To, o.Transfer, o.Reception, o.Sequence = tr.to, tr.id, tr.reception, tr.sequence
 	tr.sequence++
 	o.sentAt = s.site.Lane.Now()
 	tr.sent, tr.sentAt = append(tr.sent, o), o.sentAt

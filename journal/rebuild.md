@@ -42,4 +42,4 @@ disk's writes nearly in full, but only about half of the time. Blocks are 4 KB, 
 **A trap.** The blocks that differ are ingested over the old ones, with deletes for the keys that have gone. Pebble's readers pass over every delete in a table that was written for its lowest level, as ours were. The test of both
 engines found that; the simulation's engine could not have.
 
-**Not done.** A restart of the receiver still starts again. A part that nobody resumes stays on disk for ten minutes, unless the disk fills. The planted bugs `resumed-snapshot-not-compared` and `resumed-snapshot-keeps-deleted` are caught by seeds 30 and 23.
+**Not done.** A part that nobody resumes stays on disk for ten minutes, unless the disk fills. The planted bugs `resumed-snapshot-not-compared` and `resumed-snapshot-keeps-deleted` are caught by seeds 30 and 23.

@@ -719,8 +719,10 @@ type ReplicaMeta struct {
 	PlanAtGiveUp *api.Shard `protobuf:"bytes,14,opt,name=plan_at_give_up,json=planAtGiveUp,proto3" json:"plan_at_give_up,omitempty"`
 	// Its recovery target, if it has had one and has not been normal since, and the incarnation of its node then.
 	// While that lasts, the target covers all that an old disk may have forgotten.
-	Target        *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
-	TargetIn      uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
+	Target   *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
+	TargetIn uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
+	// The space into which it last began to receive a snapshot. That may have been deleted since.
+	PartialSpace  uint64 `protobuf:"varint,30,opt,name=partial_space,json=partialSpace,proto3" json:"partial_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +851,13 @@ func (x *ReplicaMeta) GetTarget() *LogEnd {
 func (x *ReplicaMeta) GetTargetIn() uint64 {
 	if x != nil {
 		return x.TargetIn
+	}
+	return 0
+}
+
+func (x *ReplicaMeta) GetPartialSpace() uint64 {
+	if x != nil {
+		return x.PartialSpace
 	}
 	return 0
 }
@@ -1888,7 +1897,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xbd\x04\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xe2\x04\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1905,7 +1914,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12;\n" +
 	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\x12/\n" +
 	"\x06target\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12\x1b\n" +
-	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\"<\n" +
+	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\x12#\n" +
+	"\rpartial_space\x18\x1e \x01(\x04R\fpartialSpace\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +

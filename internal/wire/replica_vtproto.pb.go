@@ -280,6 +280,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Target = m.Target.CloneVT()
 	r.TargetIn = m.TargetIn
+	r.PartialSpace = m.PartialSpace
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1023,6 +1024,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 		return false
 	}
 	if this.TargetIn != that.TargetIn {
+		return false
+	}
+	if this.PartialSpace != that.PartialSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2197,6 +2201,13 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartialSpace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialSpace))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.TargetIn != 0 {
 		i -= 8
@@ -3555,6 +3566,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	}
 	if m.TargetIn != 0 {
 		n += 10
+	}
+	if m.PartialSpace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartialSpace))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5857,6 +5871,25 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TargetIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialSpace", wireType)
+			}
+			m.PartialSpace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialSpace |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -139,3 +139,20 @@ func TestARebuildResumesAfterItsSenderHasCrashed(t *testing.T) {
 		w.settle("under writes")
 	}
 }
+
+func TestARebuildResumesAfterItsReceiverHasRestarted(t *testing.T) {
+	for seed := range uint64(2) {
+		w, _, target := rebuilding(t, seed)
+		w.sleep(time.Second)
+		held := target.storedBytes()
+		target.keepDown(0, seed == 0)
+		for range 10 {
+			if w.sleep(time.Second / 4); held < rebuiltBytes/2 || held >= rebuiltBytes || target.storedBytes() < held*9/10 {
+				w.fail("the follower had %d bytes, and now has %d", held, target.storedBytes())
+			}
+		}
+		if w.settle("under writes") {
+			w.compareReplicas(func(*truth) bool { return true })
+		}
+	}
+}

@@ -66,6 +66,11 @@ func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 		log.SetMeta(wire.Encode(meta))
 	}
 	s.add(log, meta)
+	// One that has a position passes for a state, and so must not be written to any more.
+	if partial := found.byID(meta.PartialSpace); partial != nil && !partial.whole() && !partial.kept {
+		partial.kept = true
+		s.byShard[meta.Shard].incoming.Resume(partial.id)
+	}
 }
 
 // loadFromState opens a replica that has lost its whole log, if its state is there.

@@ -55,7 +55,7 @@ type replica struct {
 
 func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: api.ReplicaID(log.ID()), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
-	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots), consistency.NewHasher(&s.checks)
+	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots, r.notePartialSpace), consistency.NewHasher(&s.checks)
 	r.openedAt = s.Lane.Now()
 	r.load()
 	r.align()

@@ -83,13 +83,19 @@ func (r *replica) receiveChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
 	})
 }
 
+// notePartialSpace lets the next run go on with a snapshot. Nothing waits for its sync: without it that run starts again.
+func (r *replica) notePartialSpace(space uint64) {
+	r.meta.PartialSpace = space
+	r.log.SetMeta(wire.Encode(r.meta))
+}
+
 // install switches to the space that was received. Raft's answer waits for the log's sync.
 func (r *replica) install(snapshot *raftpb.Snapshot) {
 	space := r.incoming.Take()
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
 	r.dropFormerSpace()
-	r.meta.Space, r.meta.Founders = space, nil
+	r.meta.Space, r.meta.PartialSpace, r.meta.Founders = space, 0, nil
 	r.log.SetMeta(wire.Encode(r.meta))
 	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())
 	r.unsaved = false

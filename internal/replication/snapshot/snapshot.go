@@ -2,7 +2,7 @@
 //
 // A snapshot is a replica's whole space, sent in order as a stream of chunks. The Receiver fills a new space
 // and flushes it. Only then does Raft hear of the snapshot, and one record in the log switches the
-// replica to that space. A crash before that record leaves an orphan, which the next start deletes.
+// replica to that space. After a crash before that record, the next start goes on with that space.
 //
 // A transfer may break off, say by an election. The receiver keeps what it has, and the next sender begins by
 // sending only digests of small blocks of its own state, and then the blocks that differ. So the result is exactly the

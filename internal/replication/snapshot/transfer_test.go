@@ -34,7 +34,7 @@ func newPair(t *testing.T, seed uint64) *pair {
 	p := &pair{t: t, rng: rand.New(rand.NewPCG(seed, 0))}
 	p.loop = sched.NewLoop(p)
 	site := p.newSite()
-	p.sender, p.receiver, p.state = NewSender(site, p, true), NewReceiver(p.newSite()), site.Engine.Space(1)
+	p.sender, p.receiver, p.state = NewSender(site, p, true), NewReceiver(p.newSite(), func(uint64) {}), site.Engine.Space(1)
 	p.state.Set(site.PositionKey, []byte("position"))
 	for i := range 12 {
 		p.state.Set(fmt.Append(nil, "key", i), []byte("value"))

@@ -18,7 +18,7 @@ type Engine interface {
 	Spaces() []uint64
 	// Snapshot returns a space, open or not, as of its latest commit. It may have to wait for the disk.
 	Snapshot(id uint64) Snapshot
-	// Fill begins to fill a space that has never been used, and is not open.
+	// Fill begins to fill a space that is not open, and has only ever been filled. It keeps what that holds.
 	Fill(id uint64) Filler
 	// Drop deletes a space that is not open.
 	Drop(id uint64)

@@ -106,6 +106,30 @@ func TestAFilledSpaceIsDurableOnceFlushedAndLeavesItsNeighboursAlone(t *testing.
 	}
 }
 
+func TestASpaceCanBeFilledFurtherAfterACrash(t *testing.T) {
+	for name, newMachine := range map[string]func() machine{"memkv": memMachine, "pebblekv": pebbleMachine} {
+		t.Run(name, func(t *testing.T) {
+			boot, r := newMachine(), &rig{t: t, rng: rand.New(rand.NewPCG(1, 0))}
+			for _, pass := range []contents{{"a": "1", "b": "1", "c": "1"}, {"b": "", "c": "2", "d": "2"}} {
+				filler := boot(t, r.rng).Fill(2)
+				for _, key := range slices.Sorted(maps.Keys(pass)) {
+					filler.Add([]byte(key), []byte(pass[key]))
+				}
+				filler.Flush()
+				filler.Close()
+			}
+			got := contents{}
+			boot(t, r.rng).Space(2).Scan(nil, nil, false, func(key, value []byte) bool {
+				got[string(key)] = string(value)
+				return true
+			})
+			if want := (contents{"a": "1", "c": "2", "d": "2"}); !maps.Equal(got, want) {
+				t.Errorf("got %v, want %v", got, want)
+			}
+		})
+	}
+}
+
 // The ids are neighbours and extremes, where one space might leak into another.
 var ids = [...]uint64{0, 1, 256, math.MaxUint64}
 

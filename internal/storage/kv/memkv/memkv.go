@@ -121,9 +121,11 @@ func (e *Engine) Spaces() []uint64 {
 	return slices.Sorted(maps.Keys(e.committed))
 }
 
-// Fill begins to fill an empty space.
+// Fill begins to fill a space.
 func (e *Engine) Fill(id uint64) kv.Filler {
-	return &filler{engine: e, id: id, tree: spaces{}.clone(id)}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return &filler{engine: e, id: id, tree: e.committed.clone(id)}
 }
 
 type filler struct {

@@ -30,7 +30,7 @@ type filler struct {
 	key    []byte
 }
 
-// Fill begins to fill an empty space.
+// Fill begins to fill a space.
 func (e *Engine) Fill(id uint64) kv.Filler {
 	return &filler{engine: e, id: id, path: e.cfg.FS.PathJoin(e.cfg.Dir, fillDir, fmt.Sprintf("%x.sst", id))}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	stdjson "encoding/json"
 	"errors"
+	"reflect"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -19,6 +20,7 @@ const sortableTime = `"2006-01-02T15:04:05.000000000Z"`
 var goValues = json.JoinOptions(
 	jsonv1.DefaultOptionsV1(),
 	jsontext.AllowInvalidUTF8(false),
+	json.MatchCaseInsensitiveNames(false), // See names.go.
 	json.WithMarshalers(json.JoinMarshalers(
 		json.MarshalFunc(func(b []byte) ([]byte, error) { return Bytes(b).MarshalJSON() }),
 		json.MarshalFunc(func(n stdjson.Number) ([]byte, error) { return []byte(n), nil }),
@@ -64,12 +66,18 @@ func Marshal(from any) (Doc, error) {
 }
 
 // Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any].
+//
+// A record's names differ by case, so a struct's field takes only the name in its tag. One without a name
+// in its tag takes its own name, or failing that the record's only one that differs from it in case alone.
 func Unmarshal(doc Doc, into any) error {
 	if p, ok := into.(*Doc); ok {
 		*p = bytes.Clone(doc)
 		return nil
 	}
-	text, _ := doc.MarshalJSON()
+	text, err := appendFor(nil, Map(doc), reflect.TypeOf(into))
+	if err != nil {
+		return invalid(err)
+	}
 	return invalid(json.Unmarshal(text, into, goValues))
 }
 

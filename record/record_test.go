@@ -162,6 +162,36 @@ func TestGoValuesSurviveARoundTrip(t *testing.T) {
 	}
 }
 
+func TestAStructTakesNoNameForAnotherThatDiffersInCase(t *testing.T) {
+	type Part struct{ Qty int }
+	type account struct {
+		Part
+		ID     int    `json:"id"`
+		Email  string `json:"email"`
+		Status string `json:",omitempty"`
+		Parts  []*Part
+		ByName map[string]Part
+		Raw    json.RawMessage
+	}
+	for text, want := range map[string]account{
+		`{"id":1,"ID":2}`:                   {ID: 1},
+		`{"ID":2,"id":1}`:                   {ID: 1},
+		`{"EMAIL":"not indexed"}`:           {},
+		`{"Status":"own","status":"alike"}`: {Status: "own"},
+		`{"status":"open","qty":1,"parts":[{"qty":2},{"Qty":3,"QTY":4}],"byname":{"a":{"qty":5}},"raw":{"qty":6}}`: {
+			Status: "open", Part: Part{1}, Parts: []*Part{{2}, {3}}, ByName: map[string]Part{"a": {5}}, Raw: []byte(`{"qty":6}`),
+		},
+	} {
+		var got account
+		if err := record.Unmarshal(parse(t, text), &got); err != nil || !cmp.Equal(got, want) {
+			t.Errorf("%s: %v, %s", text, err, cmp.Diff(want, got))
+		}
+	}
+	if err := record.Unmarshal(parse(t, `{"status":"open","STATUS":"closed"}`), new(account)); err == nil {
+		t.Error("an untagged field chose between two names")
+	}
+}
+
 // FuzzDoc holds that nothing panics, and that whatever Check accepts means the
 // same to this package, to the protobuf library and to a reader of its JSON.
 func FuzzDoc(f *testing.F) {

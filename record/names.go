@@ -1,0 +1,122 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// encoding/json ignores the case of names, and lets the last one win. It would read "EMAIL" in place of the "email" that
+// a unique index guards. So names are matched exactly, after those that are meant for untagged fields have been respelled.
+
+// goField is a field of a struct, under the name that it has in a record.
+type goField struct {
+	name   string
+	tagged bool
+	of     reflect.Type
+}
+
+// goFields has the []goField of each struct type that has been seen.
+var goFields sync.Map
+
+func fieldsOf(t reflect.Type) []goField {
+	if known, ok := goFields.Load(t); ok {
+		return known.([]goField)
+	}
+	var fields []goField
+	for _, f := range reflect.VisibleFields(t) {
+		tag := f.Tag.Get("json")
+		name, _, _ := strings.Cut(tag, ",")
+		if flattened := f.Anonymous && name == "" && pointee(f.Type).Kind() == reflect.Struct; f.IsExported() && tag != "-" && !flattened {
+			fields = append(fields, goField{cmp.Or(name, f.Name), name != "", f.Type})
+		}
+	}
+	goFields.Store(t, fields)
+	return fields
+}
+
+func pointee(t reflect.Type) reflect.Type {
+	for t != nil && t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return t
+}
+
+// appendFor appends a value as JSON whose names are spelled for a Go type, which may be nil.
+func appendFor(dst []byte, v Value, t reflect.Type) (_ []byte, err error) {
+	t = pointee(t)
+	doc, isMap := v.Map()
+	switch {
+	case t == nil || !isMap && v.Kind() != KindList || unmarshalsItself(t):
+	case isMap && (t.Kind() == reflect.Struct || t.Kind() == reflect.Map):
+		return appendFieldsFor(dst, doc, t)
+	case !isMap && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array):
+		dst = append(dst, '[')
+		start := len(dst)
+		for item := range v.Items() {
+			if len(dst) > start {
+				dst = append(dst, ',')
+			}
+			if dst, err = appendFor(dst, item, t.Elem()); err != nil {
+				return nil, err
+			}
+		}
+		return append(dst, ']'), nil
+	}
+	return v.AppendJSON(dst), nil
+}
+
+func unmarshalsItself(t reflect.Type) bool {
+	p := reflect.PointerTo(t)
+	return p.Implements(reflect.TypeFor[json.Unmarshaler]()) || p.Implements(reflect.TypeFor[json.UnmarshalerFrom]())
+}
+
+func appendFieldsFor(dst []byte, doc Doc, t reflect.Type) (_ []byte, err error) {
+	dst = append(dst, '{')
+	start := len(dst)
+	for name, v := range doc.All() {
+		field := goField{name: string(name)}
+		if t.Kind() == reflect.Map {
+			field.of = t.Elem()
+		} else if field, err = fieldFor(field.name, doc, fieldsOf(t)); err != nil {
+			return nil, err
+		}
+		if len(dst) > start {
+			dst = append(dst, ',')
+		}
+		dst, _ = jsontext.AppendQuote(dst, field.name) // fails only on what Check refuses
+		if dst, err = appendFor(append(dst, ':'), v, field.of); err != nil {
+			return nil, err
+		}
+	}
+	return append(dst, '}'), nil
+}
+
+// fieldFor returns the field that takes one of a document's names, or else a field of that name and no type.
+func fieldFor(name string, doc Doc, fields []goField) (goField, error) {
+	exact := func(name string) int { return slices.IndexFunc(fields, func(f goField) bool { return f.name == name }) }
+	if i := exact(name); i >= 0 {
+		return fields[i], nil
+	}
+	for _, f := range fields {
+		if f.tagged || !strings.EqualFold(f.name, name) {
+			continue
+		}
+		if _, taken := doc.Get(f.name); taken {
+			continue
+		}
+		for rival := range doc.All() {
+			if other := string(rival); other != name && strings.EqualFold(other, name) && exact(other) < 0 {
+				return f, fmt.Errorf("both %q and %q could be meant by the struct's field %s: give it a tag", name, other, f.name)
+			}
+		}
+		return f, nil
+	}
+	return goField{name: name}, nil
+}

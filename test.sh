@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs every check, or only those named: ./test.sh lint tests
-# Needs Go, gcc, Spin and Python. The tools are pinned in tools/, and fetched on first use.
+# Needs Go. Spin, gcc and Python are installed by apt-get if they are missing. The other tools are pinned in tools/, and fetched on first use.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -64,7 +64,25 @@ check_openapi() {
   tools/with-cluster test/openapi/check
 }
 
+# Installs what the named checks lack, before any has taken time.
+install_for() {
+  local checks=" $* " missing=() as_root=()
+  [[ $checks != *" models "* ]] || command -v spin >/dev/null || missing+=(spin)
+  # Spin's verifiers and the race detector need a C compiler.
+  [[ ! $checks =~ \ (models|tests)\  ]] || gcc -E -include stdio.h - </dev/null &>/dev/null || missing+=(gcc libc6-dev)
+  [[ ! $checks =~ \ (python|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
+  ((${#missing[@]})) || return 0
+  echo "=== installing ${missing[*]}"
+  ((EUID == 0)) || as_root=(sudo)
+  if ! { command -v apt-get >/dev/null && "${as_root[@]}" apt-get update -qq &&
+    "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}"; }; then
+    echo "could not install ${missing[*]} (as Debian names them): install them, or name only checks that do without" >&2
+    exit 2
+  fi
+}
+
 (($#)) || set -- "${all[@]}"
+install_for "$@"
 for name; do
   declare -F "check_$name" >/dev/null || { echo "no check named $name; there are: ${all[*]} planted" >&2; exit 2; }
   echo "=== $name"

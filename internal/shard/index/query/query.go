@@ -64,6 +64,8 @@ type Options struct {
 	HotReads int
 	// MaxBucketRows bounds the rows that a spread value's other buckets are first asked for.
 	MaxBucketRows int
+	// MaxChecked is how many rows a page checks before it stops early.
+	MaxChecked int
 }
 
 // Server answers the queries at one replica. It must not outlive the timers of its Env.
@@ -152,7 +154,7 @@ func (s *Server) Read(req *shard.Request) bool {
 	case s.relayable(p):
 		s.relay(req, q, p)
 	case s.state.Unique():
-		return s.lookUpHit(req, p.Plan)
+		return s.state.FitsEras(p.positions) && s.lookUpHit(req, p.Plan)
 	default:
 		return false
 	}
@@ -162,7 +164,12 @@ func (s *Server) Read(req *shard.Request) bool {
 // serveValue answers a query at its value's first bucket.
 func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	if s.state.Unique() {
-		s.lookUp(req, p.Plan) // A lookup is always current, so it need not wait for tokens.
+		// A lookup is always current, so it waits only for tokens that may be of lost writes.
+		if s.state.FitsEras(p.positions) {
+			s.lookUp(req, p.Plan)
+		} else {
+			s.entries.Await(req, p.positions, func() { s.lookUp(req, p.Plan) })
+		}
 		return
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
@@ -196,6 +203,8 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 
 // serveBucket answers with this shard's part of a spread value's page.
 func (s *Server) serveBucket(req *shard.Request, p plan) {
+	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), MaxPageBytes)
+	p.roundBytes = max(p.pageBytes, sharedRoundBytes)
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
 			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}

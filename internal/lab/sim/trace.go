@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"

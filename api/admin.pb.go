@@ -78,7 +78,9 @@ type CatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	// Ask the catalog's leader instead of this node's copy.
-	Fresh         bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// The era of the copy that has version `since`. One of another era gets the whole catalog.
+	Era           uint64 `protobuf:"fixed64,3,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *CatalogRequest) GetFresh() bool {
 		return x.Fresh
 	}
 	return false
+}
+
+func (x *CatalogRequest) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type AlterRequest struct {
@@ -2090,10 +2099,11 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"<\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"N\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xd6\x05\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"\xd6\x05\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +

@@ -29,6 +29,7 @@ func (m *CatalogRequest) CloneVT() *CatalogRequest {
 	r := new(CatalogRequest)
 	r.Since = m.Since
 	r.Fresh = m.Fresh
+	r.Era = m.Era
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -797,6 +798,9 @@ func (this *CatalogRequest) EqualVT(that *CatalogRequest) bool {
 		return false
 	}
 	if this.Fresh != that.Fresh {
+		return false
+	}
+	if this.Era != that.Era {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2011,6 +2015,12 @@ func (m *CatalogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Era != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Era))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Fresh {
 		i--
@@ -3899,6 +3909,9 @@ func (m *CatalogRequest) SizeVT() (n int) {
 	if m.Fresh {
 		n += 2
 	}
+	if m.Era != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4754,6 +4767,16 @@ func (m *CatalogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fresh = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			m.Era = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Era = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

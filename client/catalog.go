@@ -17,23 +17,29 @@ func (c *Client) Catalog(ctx context.Context) (*api.Delta, error) {
 func (c *Client) view() *topology.View { return c.data.View() }
 
 // readCatalog is how the dispatcher refreshes its copy.
-func (c *Client) readCatalog(ctx context.Context, _ *topology.View) (*topology.View, error) {
-	err := c.ask(ctx, func(ctx context.Context, node api.AdminClient) error { return c.fetch(ctx, node, true) })
-	return c.view(), err
+func (c *Client) readCatalog(ctx context.Context, _ *topology.View) (view *topology.View, err error) {
+	err = c.ask(ctx, func(ctx context.Context, node api.AdminClient) (err error) {
+		view, err = c.fetch(ctx, node, true)
+		return err
+	})
+	return view, err
 }
 
-// fetch brings the copy up to a node's, or if fresh to the catalog leader's.
-func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) error {
+// fetch brings the copy up to a node's, or if fresh to the catalog leader's. It returns theirs, which may be of another history.
+func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*topology.View, error) {
 	view := c.view()
-	delta, err := node.Catalog(ctx, &api.CatalogRequest{Since: view.Version, Fresh: fresh})
+	req := view.Read()
+	req.Fresh = fresh
+	delta, err := node.Catalog(ctx, req)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case delta.Cluster == 0 && view.Version == 0:
-		return api.Errorf(api.Error_UNAVAILABLE, "the node has not joined a cluster yet")
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "the node has not joined a cluster yet")
 	case delta.Cluster != view.Cluster && view.Version != 0:
-		return api.Errorf(api.Error_UNAVAILABLE, "the node belongs to another cluster than the one that this client dialled")
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "the node belongs to another cluster than the one that this client dialled")
 	}
-	c.data.Adopt(view.Apply(delta))
-	return nil
+	view = view.Reset(delta)
+	c.data.Adopt(view)
+	return view, nil
 }

@@ -35,7 +35,7 @@ func (c *Client) whileAlive(ctx context.Context, node api.AdminClient, call func
 func (c *Client) answersProbe(ctx context.Context, node api.AdminClient) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := c.fetch(ctx, node, false)
+	_, err := c.fetch(ctx, node, false)
 	if err == nil {
 		return true
 	}

@@ -104,12 +104,11 @@ func sampleShards(view *topology.View, self api.NodeID) []api.ShardID {
 
 // probe returns the first of some shards to answer a read, or 0.
 func probe(host Host, shards ...api.ShardID) api.ShardID {
-	version := host.View().Version
 	answered := make(chan api.ShardID, len(shards))
 	for _, id := range shards {
 		req := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{}}}
 		if id == api.CatalogShard {
-			read := &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: version}}
+			read := &wire.CatalogRequest_Read{Read: host.View().Read()}
 			req.Op = &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}
 		}
 		host.Call(id, req, probeTimeout, func(reply *wire.Reply) {

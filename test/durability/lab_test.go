@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -27,13 +28,18 @@ const (
 type lab struct {
 	*ledger
 	*local.Cluster
+	// failpoints is the file that every node reads.
+	failpoints string
 }
 
 func newLab(t *testing.T, nodes, noteBytes int, flags ...string) *lab {
 	t.Helper()
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: nodes, Args: func(int) []string { return flags }})
-	l := &lab{newLedger(t, cluster.Addresses(), noteBytes), cluster}
+	failpoints := filepath.Join(t.TempDir(), "failpoints")
+	cluster := localtest.Start(t, local.Config{
+		Nodes: nodes, Args: func(int) []string { return flags }, Env: func(int) []string { return []string{"LEDGERLINE_FAILPOINTS=" + failpoints} },
+	})
+	l := &lab{newLedger(t, cluster.Addresses(), noteBytes), cluster, failpoints}
 	l.write(30)
 	return l
 }

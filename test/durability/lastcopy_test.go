@@ -69,7 +69,7 @@ func TestALoneNodeGoesOnByTheOperatorsWord(t *testing.T) {
 			t.Parallel()
 			flags := variant.flags
 			cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return flags }})
-			l := &lab{newLedger(t, cluster.Addresses(), largeNote), cluster}
+			l := &lab{ledger: newLedger(t, cluster.Addresses(), largeNote), Cluster: cluster}
 			l.write(300)
 			variant.harm(l)
 			for range 2 {

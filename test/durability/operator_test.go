@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -106,12 +107,20 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 				restore()
 			}
 			if overtaken {
-				// The shards of the latest node wait for it, so its index shards cannot fetch.
+				// The latest node may know of a later catalog, so all wait for it. No index shard then hears from its sources.
+				must(t, os.WriteFile(l.failpoints, []byte("index-feed skip\n"), 0o600))
 				l.restart(older...)
+				l.awaitStatus(waitingFor(latest))
+				if found := l.probe(longEnough); found > 0 {
+					t.Fatalf("%d reads were answered before %s had been heard", found, latest)
+				}
+				l.restart(slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })...)
+				l.awaitStatus(settled)
 				l.rewrite(kept, 60)
-				all = slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })
+				must(t, os.Remove(l.failpoints))
+			} else {
+				l.restart(all...)
 			}
-			l.restart(all...)
 			l.awaitStatus(func(status *api.StatusReply) error {
 				if !slices.ContainsFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Index.Build > before.Indexes[0].Index.Build }) {
 					return errors.New("the index has not been rebuilt")
@@ -125,33 +134,22 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 	}
 }
 
-// rewrite changes accounts and changes them back, so many times each. It passes over those whose shards do not answer.
+// rewrite changes accounts and changes them back, so many times each.
 func (l *lab) rewrite(ids []int, times int) {
-	const patience = 5 * time.Second
-	var rewritten atomic.Int32
 	var wg sync.WaitGroup
 	for _, id := range ids {
 		wg.Go(func() {
 			other := l.account(id)
 			other.Note = "another"
-			ctx, cancel := context.WithTimeout(l.t.Context(), patience)
-			defer cancel()
-			if _, err := l.table.Get(ctx, client.Fields{"id": id}, &account{}); err != nil {
-				return
-			}
 			for _, version := range slices.Repeat([]account{other, l.account(id)}, times) {
 				if _, err := l.table.Put(l.t.Context(), version); err != nil {
 					l.t.Error(err)
 					return
 				}
 			}
-			rewritten.Add(1)
 		})
 	}
 	wg.Wait()
-	if rewritten.Load() == 0 {
-		l.t.Fatal("no shard took writes")
-	}
 }
 
 // nodeWithIndexButNotTable names a node that has an index shard, and lacks one of its sources.

@@ -79,7 +79,7 @@ func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond 
 // readCatalog asks the catalog's leader, since the node's own copy may be behind.
 func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.View, error) {
 	deadline, _ := ctx.Deadline()
-	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: have.Version, Fresh: true}}}
+	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: have.Read()}}
 	replies := make(chan *wire.Reply, 1)
 	l.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: read}}, time.Until(deadline)*9/10, func(r *wire.Reply) { replies <- r })
 	select {

@@ -132,6 +132,21 @@ func (b branch) outranks(other branch) bool {
 	return b.next.GetFirst()>>givenUpBits > b.reached>>givenUpBits && !other.gaveUp && b.reached <= other.reached
 }
 
+// Read returns the request for what the catalog has beyond this view.
+func (v *View) Read() *api.CatalogRequest {
+	return &api.CatalogRequest{Since: v.Version, Era: v.History().Era()}
+}
+
+// Reset is Apply for a delta that the catalog's leader has confirmed. A whole one replaces a view that has forked from it, whatever its version.
+func (v *View) Reset(d *api.Delta) *View {
+	if d.Since == 0 {
+		if whole := new(View).Apply(d); whole.History().Compare(v.History()) == Forked {
+			return whole
+		}
+	}
+	return v.Apply(d)
+}
+
 // Holders returns the nodes that have a replica which has not been given up.
 func (v *View) Holders() map[api.NodeID]bool {
 	holders := map[api.NodeID]bool{}

@@ -59,10 +59,13 @@ func (d *Dispatcher) View() *topology.View {
 }
 
 // Adopt moves the copy forward to a view, if that is newer, and forgets what has gone from it.
-func (d *Dispatcher) Adopt(view *topology.View) {
+func (d *Dispatcher) Adopt(view *topology.View) { d.adopt(view, false) }
+
+// adopt leaves one history for another, as it must after a restore, only if the catalog's leader has confirmed that.
+func (d *Dispatcher) adopt(view *topology.View, confirmed bool) {
 	for {
 		old := d.catalog.view.Load()
-		if view.Version <= old.Version {
+		if order := view.History().Compare(old.History()); order != topology.Ahead && (order != topology.Forked || !confirmed) {
 			return
 		}
 		if d.catalog.view.CompareAndSwap(old, view) {
@@ -136,7 +139,7 @@ func (d *Dispatcher) runRefreshes() {
 		view, err := d.config.ReadCatalog(ctx, d.View())
 		cancel()
 		if err == nil {
-			d.Adopt(view)
+			d.adopt(view, true)
 		}
 		r.err = err
 		close(r.done)

@@ -82,7 +82,7 @@ func (a *agent) confirm() {
 		return
 	}
 	a.confirming, a.confirmAt = true, a.env.Now()+askInterval
-	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: a.env.View().Version}}
+	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: a.env.View().Read()}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}}, beatTimeout, func(reply *wire.Reply) {
 		a.confirming = false
 		delta := reply.GetCatalog().GetDelta()

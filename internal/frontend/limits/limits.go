@@ -19,6 +19,8 @@ import (
 const (
 	// CallBytes is what an HTTP or gRPC call takes besides its messages: a goroutine, headers and buffers.
 	CallBytes = 32 << 10
+	// FreeIntake is what a connection may hold for calls that are not let in before its account is charged. An ordinary call fits.
+	FreeIntake = 16 << 10
 	// Copies is how many times over such a call holds its messages: as they came, as they are passed on, and as they go.
 	Copies = 3
 	// RequestBytes is what a request at a shard takes besides its message.
@@ -51,6 +53,9 @@ func Begin(ctx context.Context, pool *quota.Pool, account quota.Account) (contex
 	}
 	return context.WithValue(quota.NewContext(ctx, account), reservationKey{}, memory), nil
 }
+
+// Begun reports whether a context comes from Begin.
+func Begun(ctx context.Context) bool { return ctx.Value(reservationKey{}) != nil }
 
 // ReservationOf returns a call's memory. Other nodes' calls are not charged, and nor are strangers', which ingress bounds.
 func ReservationOf(ctx context.Context) *quota.Reservation {

@@ -58,6 +58,9 @@ func Cache(memory, replicas int64) int {
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.
 func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) }
 
+// Intake is what requests may hold before they are let in, or once they are refused.
+func Intake(memory int64) int { return Requests(memory) / 3 }
+
 // Connections is what clients' connections may hold when they are idle.
 func Connections(memory int64) int { return int(memory / 8) }
 

@@ -105,6 +105,9 @@ type Reservation struct {
 // For returns an empty reservation.
 func (p *Pool) For(a Account) Reservation { return Reservation{pool: p, account: a} }
 
+// Another returns an empty reservation of the same account.
+func (r *Reservation) Another() *Reservation { return new(r.pool.For(r.account)) }
+
 // Grow takes n more, and reports whether the rule allowed it.
 func (r *Reservation) Grow(n int) bool {
 	p := r.pool

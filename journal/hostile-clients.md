@@ -144,4 +144,3 @@ A calm p99 of 3 ms is other work on the machine, and flatters the ratio. So thes
 - Many keys, or many addresses, together leave little: 1/(3k+1) for k of them. A flood from the caller's own address can evict it in mid-handshake.
 - Gets and scans of large records, and pages that are large by their included fields, have no rests.
 - A cancel between nodes is sent once. If it is lost, that shard's work runs to its deadline.
-- A stream's unread input, up to its window of 64 KiB, and HTTP replies other than records and the catalog, are covered only by the flat charge for a call.

@@ -23,7 +23,9 @@ const (
 	httpWriteTimeout = 11 * time.Minute
 	maxStartHold     = 3 * time.Second
 	maxHeaderBytes   = 64 << 10
-	clusterHeader    = "Ledgerline-Cluster"
+	// reportBytes is about what the metrics, or a profile, take.
+	reportBytes   = 1 << 20
+	clusterHeader = "Ledgerline-Cluster"
 )
 
 func (s *Server) newHTTPServer() *http.Server {
@@ -35,12 +37,12 @@ func (s *Server) newHTTPServer() *http.Server {
 	}))
 	// The API's methods check for themselves which table they are asked about.
 	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(httpBackend{records{Server: s}, audited{admin{Server: s}}}).ServeHTTP))
-	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, pprof.Index))
+	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, report(pprof.Index)))
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
 	mux.Handle("/debug/pprof/trace", s.guard(api.Grant_ADMIN, pprof.Trace))
 	pages := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().Pages.ServeHTTP(w, r) }
-	mux.Handle("/metrics", s.guard(api.Grant_METRICS, pages))
+	mux.Handle("/metrics", s.guard(api.Grant_METRICS, report(pages)))
 	mux.Handle("/", s.guard(api.Grant_READ, pages))
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
@@ -55,6 +57,17 @@ func (s *Server) newHTTPServer() *http.Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnState:         s.watchHTTP(),
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+// report charges a page that is gathered whole before it is sent.
+func report(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !limits.ReservationOf(r.Context()).Grow(reportBytes) {
+			httpapi.Refuse(w, limits.NoMemory())
+			return
+		}
+		next(w, r)
 	}
 }
 
@@ -94,7 +107,7 @@ func (s *Server) nameCluster(next http.Handler) http.Handler {
 			return
 		}
 		err := api.Errorf(api.Error_UNAVAILABLE, "this node is not in cluster %.16q: try another node or, if that cluster was replaced on purpose, start a new client", wanted)
-		httpapi.Refuse(w, limits.TurnAway(err, func() bool { return httpapi.MayRetry(r) }))
+		httpapi.Refuse(w, limits.TurnAway(err, func() bool { return mayRetry(r) }))
 	})
 }
 

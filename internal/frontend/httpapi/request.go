@@ -31,8 +31,8 @@ const (
 	// maxDrainBytes of a larger body are read and dropped, since a client that
 	// is cut off while it sends never sees the reason.
 	maxDrainBytes = 64 << 20
-	// maxRefusedBytes of a refused request's body are looked at.
-	maxRefusedBytes = 32 << 10
+	// MaxRefusedBytes of a refused request's body are looked at.
+	MaxRefusedBytes = 32 << 10
 	// maxElements bounds the lists outside records, for three bytes of JSON can take a hundred once decoded.
 	maxElements = 8000
 	// maxLists is the most lists that a body has.
@@ -102,7 +102,7 @@ func decode(r *http.Request, into any) error {
 	case err != nil:
 		return CutShort(r)
 	case len(text) > MaxBodyBytes:
-		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
+		Drain(r)
 		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", MaxBodyBytes>>20)
 	case len(text) == 0:
 		return nil
@@ -117,6 +117,9 @@ func decode(r *http.Request, into any) error {
 	}
 	return explain(json.Unmarshal(text, into, strictly))
 }
+
+// Drain reads and drops the body of a request that is refused.
+func Drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes) }
 
 // IsWrite reports whether a request is the write of a record.
 func IsWrite(r *http.Request) bool {
@@ -137,9 +140,9 @@ func CutShort(r *http.Request) *api.Error {
 // MayRetry reads the body of a request that will not be served, to learn whether it retries a write.
 // It keeps little of it, so any large write may be a retry, as may one that is cut short.
 func MayRetry(r *http.Request) bool {
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxRefusedBytes))
-	if err != nil || len(text) == maxRefusedBytes {
-		_, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
+	text, err := io.ReadAll(io.LimitReader(r.Body, MaxRefusedBytes))
+	if err != nil || len(text) == MaxRefusedBytes {
+		Drain(r)
 		return IsWrite(r)
 	}
 	var body struct {

@@ -5,15 +5,17 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
 
@@ -28,15 +30,15 @@ const (
 
 var endOfHeaders = []byte("\r\n\r\n")
 
-// conn is a connection that has been taken over, now or earlier. When net/http has it back, that first reads what is unread here.
+// conn is a connection, whether net/http serves it or it has been taken over. When net/http has it back, that first reads what is unread here.
 type conn struct {
 	net.Conn
 	server  *Server
 	ingress *ingress.Conn
+	intake  intake
 	// hungUp ends when the caller hangs up or the connection is closed, or if that cannot be watched. What is left is then for net/http.
 	hungUp    context.Context
 	stopWatch func()
-	closing   sync.Once
 
 	// unread is a part of buffer, and begins with a request.
 	buffer, unread []byte
@@ -49,59 +51,69 @@ type conn struct {
 }
 
 // adopt takes a connection from net/http, with the reader that holds what has been read ahead.
-func (s *Server) adopt(hijacked net.Conn, ahead *bufio.Reader) (c *conn) {
-	switch known := hijacked.(type) {
-	case *conn:
-		c = known
-	case secured:
-		c = known.conn
-	default:
-		c = &conn{Conn: hijacked, server: s, ingress: ingress.Of(hijacked.RemoteAddr()), buffer: make([]byte, maxBytes)}
+func (c *conn) adopt(ahead *bufio.Reader) {
+	if c.buffer == nil {
+		c.buffer = make([]byte, maxBytes)
 		var hangUp context.CancelFunc
 		c.hungUp, hangUp = context.WithCancel(c.ingress.Life)
 		var err error
-		if c.stopWatch, err = s.hangUps.Load().Watch(c.ingress.Socket().(syscall.Conn), hangUp); err != nil {
-			c.stopWatch = func() {}
+		if c.stopWatch, err = c.server.hangUps.Load().Watch(c.ingress.Socket().(syscall.Conn), hangUp); err != nil {
+			c.stopWatch = nil
 			hangUp()
 		}
 	}
 	read, _ := ahead.Peek(ahead.Buffered())
 	c.unread = slices.Concat(read, c.unread)
 	c.parser, c.movedAt = ahead, time.Time{}
-	return c
 }
 
 // secured is how net/http learns that a connection has TLS.
 type secured struct{ *conn }
 
-func (s secured) ConnectionState() tls.ConnectionState { return s.Conn.(*tls.Conn).ConnectionState() }
+// ConnectionState is the first that net/http asks of a connection. If the handshake fails, so does the first read.
+func (s secured) ConnectionState() tls.ConnectionState {
+	conn := s.Conn.(*tls.Conn)
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](conn.Handshake()); ok && notTLS.Conn != nil {
+		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+	}
+	return conn.ConnectionState()
+}
+
+func (s secured) CloseWrite() error { return s.Conn.(*tls.Conn).CloseWrite() }
 
 func (c *conn) forHTTP() net.Conn {
 	c.parser = nil
+	c.intake.end()
 	if _, ok := c.Conn.(*tls.Conn); ok {
 		return secured{c}
 	}
 	return c
 }
 
-func (c *conn) Read(into []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(into)
+// Read is for net/http.
+func (c *conn) Read(into []byte) (n int, err error) {
+	if len(into) <= fillBytes {
+		into = into[:min(len(into), readAheadBytes)]
 	}
-	n := copy(into, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
+	if len(c.unread) == 0 {
+		n, err = c.Conn.Read(into)
+	} else {
+		n = copy(into, c.unread)
+		c.unread = c.unread[n:]
+	}
+	if !c.intake.read(into[:n]) {
+		_ = c.ingress.Close()
+		return 0, net.ErrClosed
+	}
+	return n, err
 }
 
-func (c *conn) Close() error {
-	err := c.Conn.Close()
-	c.closing.Do(func() {
+// closed is called once, by whoever served the connection last.
+func (c *conn) closed() {
+	if c.stopWatch != nil {
 		c.stopWatch()
-		if tell := c.server.ConnState; tell != nil {
-			tell(c.Conn, http.StateClosed)
-		}
-	})
-	return err
+	}
+	c.server.tell(c.Conn, http.StateClosed)
 }
 
 // serve answers the usual requests after the first. It returns true at an unusual one, and false if the connection is to be closed.
@@ -184,6 +196,9 @@ func (c *conn) parse() (_ *http.Request, size int) {
 	headers := bytes.Index(c.unread, endOfHeaders) + len(endOfHeaders)
 	if headers < len(endOfHeaders) {
 		return nil, len(c.unread) + 1
+	}
+	if headerCost(c.unread[:headers]) > limits.FreeIntake {
+		return nil, 0
 	}
 	c.source.Reset(c.unread)
 	c.parser.Reset(&c.source)

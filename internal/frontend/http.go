@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
+	"github.com/ledgerline/ledgerline/internal/frontend/httpconn"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
@@ -24,7 +25,7 @@ const (
 	maxStartHold     = 3 * time.Second
 	maxHeaderBytes   = 64 << 10
 	// reportBytes is about what the metrics, or a profile, take.
-	reportBytes   = 1 << 20
+	reportBytes   = 512 << 10
 	clusterHeader = "Ledgerline-Cluster"
 )
 
@@ -60,10 +61,11 @@ func (s *Server) newHTTPServer() *http.Server {
 	}
 }
 
-// report charges a page that is gathered whole before it is sent.
+// report charges a page that is gathered whole before it is sent. It goes on the connection,
+// so that the gauge of the memory that clients' calls hold does not mostly show its own scrape.
 func report(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !limits.ReservationOf(r.Context()).Grow(reportBytes) {
+		if !httpconn.Charge(r, reportBytes) {
 			httpapi.Refuse(w, limits.NoMemory())
 			return
 		}

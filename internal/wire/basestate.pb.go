@@ -90,7 +90,9 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	// The keys of deleted records whose rows no retry needs any more.
+	Purge         [][]byte `protobuf:"bytes,9,rep,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *BaseCommand) GetAge() bool {
 	return false
 }
 
+func (x *BaseCommand) GetPurge() [][]byte {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
 // Commit decides an attempt.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,9 +198,13 @@ type Commit struct {
 	// How to get back to the version that this commit replaces, if a retry may want that.
 	Undo *Undo `protobuf:"bytes,19,opt,name=undo,proto3" json:"undo,omitempty"`
 	// These are as in Stored.
-	Patchable     bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
-	ResentBytes   uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
-	UndoBytes     uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	Patchable   bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
+	ResentBytes uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	UndoBytes   uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	// A delete that has one leaves the record's rows in place of an Undo.
+	Tombstone *Tombstone `protobuf:"bytes,26,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// The record had one until now.
+	HadTombstone  bool `protobuf:"varint,27,opt,name=had_tombstone,json=hadTombstone,proto3" json:"had_tombstone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +372,74 @@ func (x *Commit) GetUndoBytes() uint32 {
 	return 0
 }
 
+func (x *Commit) GetTombstone() *Tombstone {
+	if x != nil {
+		return x.Tombstone
+	}
+	return nil
+}
+
+func (x *Commit) GetHadTombstone() bool {
+	if x != nil {
+		return x.HadTombstone
+	}
+	return false
+}
+
+// Tombstone hides the rows of a record that has been deleted.
+type Tombstone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the record, which is never 0.
+	UndoBeforeEpoch uint64 `protobuf:"varint,1,opt,name=undo_before_epoch,json=undoBeforeEpoch,proto3" json:"undo_before_epoch,omitempty"`
+	HasPatch        bool   `protobuf:"varint,2,opt,name=has_patch,json=hasPatch,proto3" json:"has_patch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tombstone) GetUndoBeforeEpoch() uint64 {
+	if x != nil {
+		return x.UndoBeforeEpoch
+	}
+	return 0
+}
+
+func (x *Tombstone) GetHasPatch() bool {
+	if x != nil {
+		return x.HasPatch
+	}
+	return false
+}
+
 // Undo leads back to one version of a record.
 type Undo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -372,7 +453,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +465,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +478,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Undo) GetVersion() api.LSN {
@@ -441,7 +522,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +534,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +547,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stored) GetVersion() api.LSN {
@@ -530,7 +611,7 @@ type Width struct {
 
 func (x *Width) Reset() {
 	*x = Width{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +623,7 @@ func (x *Width) String() string {
 func (*Width) ProtoMessage() {}
 
 func (x *Width) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +636,7 @@ func (x *Width) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Width.ProtoReflect.Descriptor instead.
 func (*Width) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Width) GetBuild() api.BuildID {
@@ -586,7 +667,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +679,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +692,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IdempotencyRecord) GetVersion() api.LSN {
@@ -652,7 +733,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +745,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +758,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -709,7 +790,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +802,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +815,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scan) GetBuild() api.BuildID {
@@ -804,7 +885,7 @@ type Timelines struct {
 
 func (x *Timelines) Reset() {
 	*x = Timelines{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +897,7 @@ func (x *Timelines) String() string {
 func (*Timelines) ProtoMessage() {}
 
 func (x *Timelines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +910,7 @@ func (x *Timelines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
 func (*Timelines) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Timelines) GetIds() []uint64 {
@@ -860,7 +941,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +953,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +966,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -927,7 +1008,7 @@ type TimeSpan struct {
 
 func (x *TimeSpan) Reset() {
 	*x = TimeSpan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1020,7 @@ func (x *TimeSpan) String() string {
 func (*TimeSpan) ProtoMessage() {}
 
 func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1033,7 @@ func (x *TimeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
 func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TimeSpan) GetFirst() int64 {
@@ -987,6 +1068,8 @@ type BaseState struct {
 	Revealed api.LSN `protobuf:"varint,10,opt,name=revealed,proto3" json:"revealed,omitempty"`
 	// How many records have a patch.
 	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
+	// How many have a tombstone.
+	Tombstones uint64 `protobuf:"varint,24,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The times in the request ids of all results that have expired.
 	Expired       []*TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -995,7 +1078,7 @@ type BaseState struct {
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1090,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1103,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1100,6 +1183,13 @@ func (x *BaseState) GetPatches() uint64 {
 	return 0
 }
 
+func (x *BaseState) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
+	}
+	return 0
+}
+
 func (x *BaseState) GetExpired() []*TimeSpan {
 	if x != nil {
 		return x.Expired
@@ -1111,13 +1201,14 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xcc\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xe2\x01\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\xf7\x05\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x12\x14\n" +
+	"\x05purge\x18\t \x03(\fR\x05purge\"\xd6\x06\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1139,7 +1230,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\tpatchable\x18\x14 \x01(\bR\tpatchable\x12!\n" +
 	"\fresent_bytes\x18\x15 \x01(\rR\vresentBytes\x12\x1d\n" +
 	"\n" +
-	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\"?\n" +
+	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\x128\n" +
+	"\ttombstone\x18\x1a \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12#\n" +
+	"\rhad_tombstone\x18\x1b \x01(\bR\fhadTombstone\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -1147,7 +1240,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aREPLACE\x10\x02\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x03\x12\t\n" +
-	"\x05PATCH\x10\x04\"W\n" +
+	"\x05PATCH\x10\x04\"T\n" +
+	"\tTombstone\x12*\n" +
+	"\x11undo_before_epoch\x18\x01 \x01(\x04R\x0fundoBeforeEpoch\x12\x1b\n" +
+	"\thas_patch\x18\x02 \x01(\bR\bhasPatch\"W\n" +
 	"\x04Undo\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x14\n" +
@@ -1190,7 +1286,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x19.ledgerline.wire.TimeSpanR\x05spans\"4\n" +
 	"\bTimeSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xb5\x03\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\xd5\x03\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1203,7 +1299,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12#\n" +
 	"\brevealed\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
-	"\apatches\x18\x14 \x01(\x04R\apatches\x123\n" +
+	"\apatches\x18\x14 \x01(\x04R\apatches\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x18 \x01(\x04R\n" +
+	"tombstones\x123\n" +
 	"\aexpired\x18\x0e \x03(\v2\x19.ledgerline.wire.TimeSpanR\aexpiredB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1219,51 +1318,53 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
 	(*Commit)(nil),            // 2: ledgerline.wire.Commit
-	(*Undo)(nil),              // 3: ledgerline.wire.Undo
-	(*Stored)(nil),            // 4: ledgerline.wire.Stored
-	(*Width)(nil),             // 5: ledgerline.wire.Width
-	(*IdempotencyRecord)(nil), // 6: ledgerline.wire.IdempotencyRecord
-	(*ChangeBatch)(nil),       // 7: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 8: ledgerline.wire.Scan
-	(*Timelines)(nil),         // 9: ledgerline.wire.Timelines
-	(*Epoch)(nil),             // 10: ledgerline.wire.Epoch
-	(*TimeSpan)(nil),          // 11: ledgerline.wire.TimeSpan
-	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Attempt)(nil),           // 14: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 15: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 16: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 17: ledgerline.v1.Unindexable
+	(*Tombstone)(nil),         // 3: ledgerline.wire.Tombstone
+	(*Undo)(nil),              // 4: ledgerline.wire.Undo
+	(*Stored)(nil),            // 5: ledgerline.wire.Stored
+	(*Width)(nil),             // 6: ledgerline.wire.Width
+	(*IdempotencyRecord)(nil), // 7: ledgerline.wire.IdempotencyRecord
+	(*ChangeBatch)(nil),       // 8: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 9: ledgerline.wire.Scan
+	(*Timelines)(nil),         // 10: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
+	(*TimeSpan)(nil),          // 12: ledgerline.wire.TimeSpan
+	(*BaseState)(nil),         // 13: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 14: ledgerline.v1.Table
+	(*Attempt)(nil),           // 15: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 16: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 17: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 18: ledgerline.v1.Unindexable
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	8,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	14, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	0,  // 3: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	14, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	5,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	15, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	16, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	3,  // 8: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	5,  // 9: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	16, // 10: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	15, // 11: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	17, // 12: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	11, // 13: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
-	14, // 14: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	8,  // 15: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	10, // 16: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	11, // 17: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 4: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	6,  // 5: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	16, // 6: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	17, // 7: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	4,  // 8: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	3,  // 9: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
+	6,  // 10: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	17, // 11: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	16, // 12: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	18, // 13: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	12, // 14: ledgerline.wire.Epoch.spans:type_name -> ledgerline.wire.TimeSpan
+	15, // 15: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	9,  // 16: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	11, // 17: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	12, // 18: ledgerline.wire.BaseState.expired:type_name -> ledgerline.wire.TimeSpan
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1278,7 +1379,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

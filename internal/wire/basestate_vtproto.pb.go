@@ -37,6 +37,15 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 			r.Define = proto.Clone(rhs).(*api.Table)
 		}
 	}
+	if rhs := m.Purge; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Purge = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -66,6 +75,8 @@ func (m *Commit) CloneVT() *Commit {
 	r.Patchable = m.Patchable
 	r.ResentBytes = m.ResentBytes
 	r.UndoBytes = m.UndoBytes
+	r.Tombstone = m.Tombstone.CloneVT()
+	r.HadTombstone = m.HadTombstone
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -110,6 +121,24 @@ func (m *Commit) CloneVT() *Commit {
 }
 
 func (m *Commit) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Tombstone) CloneVT() *Tombstone {
+	if m == nil {
+		return (*Tombstone)(nil)
+	}
+	r := new(Tombstone)
+	r.UndoBeforeEpoch = m.UndoBeforeEpoch
+	r.HasPatch = m.HasPatch
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Tombstone) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -369,6 +398,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.LogEnd = m.LogEnd
 	r.Revealed = m.Revealed
 	r.Patches = m.Patches
+	r.Tombstones = m.Tombstones
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -430,6 +460,15 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 	}
 	if this.Age != that.Age {
 		return false
+	}
+	if len(this.Purge) != len(that.Purge) {
+		return false
+	}
+	for i, vx := range this.Purge {
+		vy := that.Purge[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -536,11 +575,39 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if this.UndoBytes != that.UndoBytes {
 		return false
 	}
+	if !this.Tombstone.EqualVT(that.Tombstone) {
+		return false
+	}
+	if this.HadTombstone != that.HadTombstone {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Commit) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Commit)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Tombstone) EqualVT(that *Tombstone) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.UndoBeforeEpoch != that.UndoBeforeEpoch {
+		return false
+	}
+	if this.HasPatch != that.HasPatch {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Tombstone) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Tombstone)
 	if !ok {
 		return false
 	}
@@ -955,6 +1022,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.Patches != that.Patches {
 		return false
 	}
+	if this.Tombstones != that.Tombstones {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -994,6 +1064,15 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Purge) > 0 {
+		for iNdEx := len(m.Purge) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Purge[iNdEx])
+			copy(dAtA[i:], m.Purge[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Purge[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.Age {
 		i--
@@ -1084,6 +1163,30 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HadTombstone {
+		i--
+		if m.HadTombstone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Tombstone != nil {
+		size, err := m.Tombstone.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.UndoBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoBytes))
@@ -1253,6 +1356,54 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Op != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Op))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Tombstone) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Tombstone) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Tombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPatch {
+		i--
+		if m.HasPatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.UndoBeforeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoBeforeEpoch))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1868,6 +2019,13 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tombstones != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Patches != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patches))
 		i--
@@ -1991,6 +2149,12 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Age {
 		n += 2
 	}
+	if len(m.Purge) > 0 {
+		for _, b := range m.Purge {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2075,6 +2239,29 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.UndoBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoBytes))
+	}
+	if m.Tombstone != nil {
+		l = m.Tombstone.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HadTombstone {
+		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Tombstone) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UndoBeforeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndoBeforeEpoch))
+	}
+	if m.HasPatch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2360,6 +2547,9 @@ func (m *BaseState) SizeVT() (n int) {
 	if m.Patches != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Patches))
 	}
+	if m.Tombstones != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2548,6 +2738,37 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Age = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purge", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Purge = append(m.Purge, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3070,6 +3291,152 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstone", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Tombstone == nil {
+				m.Tombstone = &Tombstone{}
+			}
+			if err := m.Tombstone.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HadTombstone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HadTombstone = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Tombstone) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Tombstone: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Tombstone: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoBeforeEpoch", wireType)
+			}
+			m.UndoBeforeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndoBeforeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4799,6 +5166,25 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Patches |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			m.Tombstones = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tombstones |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -87,7 +87,7 @@ func (l *leader) readChunk(c *chunk, done func()) {
 func (c *chunk) readSlice(space kv.Reader) {
 	sliceEnd, next := c.read+sliceRows, c.limit
 	c.atEnd = true
-	recordReader{space: space, patched: true}.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
+	recordReader{space: space, patched: true, tombstones: true}.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
 		if c.full || c.read == sliceEnd {
 			next, c.atEnd = bytes.Clone(key), false
 			return false

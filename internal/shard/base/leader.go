@@ -36,6 +36,7 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
+	purging                   purging
 	scanners                  []*scanner
 	defining, trimming, aging bool
 	// Requests that came before the table's definition.
@@ -102,6 +103,7 @@ func (l *leader) Tick() {
 	l.startScans()
 	l.trimLog(now)
 	l.expireIdempotencyRecords(now)
+	l.purgeTombstones(now)
 }
 
 func (l *leader) Report(r *wire.Report) {

@@ -23,6 +23,7 @@
 //	leader.go    requests, and upkeep
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with
+//	tombstones.go  deleting on a full disk, which has no room for those
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
 //	spreads.go   choosing among the buckets of a hot value
@@ -63,6 +64,7 @@ const (
 	timelinesPrefix   = 'l' // → wire.Timelines
 	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
+	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 )
 
@@ -177,6 +179,8 @@ func (m *machine) Apply(data []byte) any {
 		m.trim(c.Trim)
 	case c.Age:
 		m.ageIdempotencyRecords()
+	case len(c.Purge) > 0:
+		m.purge(c.Purge)
 	default:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
@@ -213,6 +217,12 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	if c.Op == wire.Commit_PATCH {
 		m.state.Patches++
+	}
+	if c.HadTombstone {
+		m.state.Tombstones--
+	}
+	if c.Tombstone != nil {
+		m.state.Tombstones++
 	}
 	m.storeRows(c, m.space.Set, m.space.Delete)
 	if c.Undo != nil {

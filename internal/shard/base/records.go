@@ -29,9 +29,14 @@ func (l *leader) read(key []byte) *wire.Stored {
 
 // readInto also returns the record that was last stored whole, if it has been patched since.
 func (l *leader) readInto(stored *wire.Stored, key []byte) (unpatched []byte) {
-	if l.beyondAll(key) {
+	if l.beyondAll(key) || l.hasTombstone(key, l.load) {
 		return nil
 	}
+	return l.readRows(stored, key)
+}
+
+// readRows is readInto, but for a record that a tombstone hides too.
+func (l *leader) readRows(stored *wire.Stored, key []byte) (unpatched []byte) {
 	wire.MustReread(stored, l.load(l.rowKey(recordPrefix, key)))
 	if !l.mayHavePatch(stored) {
 		return nil
@@ -42,6 +47,9 @@ func (l *leader) readInto(stored *wire.Stored, key []byte) (unpatched []byte) {
 // readUncached is read for any replica.
 func (m *machine) readUncached(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
+	if m.hasTombstone(key, m.space.Get) {
+		return stored
+	}
 	wire.MustReread(stored, m.space.Get(m.rowKey(recordPrefix, key)))
 	if m.mayHavePatch(stored) {
 		applyPatch(stored, m.space.Get(m.rowKey(patchPrefix, key)))
@@ -77,6 +85,14 @@ func (l *leader) load(rowKey []byte) []byte {
 func (l *leader) chooseRows(c *wire.Commit, old *wire.Stored, unpatched []byte) {
 	c.HadPatch, c.Patchable = unpatched != nil, len(c.Record) >= l.options.PatchBytes
 	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old)
+	switch {
+	case c.Op == wire.Commit_CREATE && l.hasTombstone(c.Key, l.load):
+		l.replaceTombstone(c)
+		return
+	case c.Op == wire.Commit_DELETE && needsUndo && l.fullDisk != nil:
+		c.Tombstone, c.HadPatch = &wire.Tombstone{UndoBeforeEpoch: old.UndoBeforeEpoch, HasPatch: c.HadPatch}, false
+		return
+	}
 	var change patch.Patch
 	if c.Op == wire.Commit_REPLACE && (mayPatch || needsUndo) {
 		change = patch.Between(old.Record, c.Record)
@@ -104,10 +120,17 @@ func (m *machine) storeRows(c *wire.Commit, set func(key, value []byte), remove 
 	switch {
 	case c.GetOp() == wire.Commit_ABORT:
 		return
+	case c.Tombstone != nil:
+		m.value = wire.Append(m.value[:0], c.Tombstone)
+		set(m.rowKey(tombstonePrefix, c.Key), m.value)
+		return
 	case c.Op == wire.Commit_PATCH:
 		prefix = patchPrefix
 	case c.HadPatch:
 		remove(m.rowKey(patchPrefix, c.Key))
+	}
+	if c.HadTombstone {
+		remove(m.rowKey(tombstonePrefix, c.Key))
 	}
 	if c.Op == wire.Commit_DELETE {
 		remove(m.rowKey(prefix, c.Key))
@@ -131,11 +154,14 @@ func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.S
 
 // recordReader reads records without the machine, and so on any goroutine. Its space must not change meanwhile, for a patch fits only one row.
 type recordReader struct {
-	space   kv.Reader
-	patched bool // some record may have a patch
+	space kv.Reader
+	// Some record may have a patch, or a tombstone.
+	patched, tombstones bool
 }
 
-func (m *machine) recordReader() recordReader { return recordReader{m.space, m.state.Patches > 0} }
+func (m *machine) recordReader() recordReader {
+	return recordReader{m.space, m.state.Patches > 0, m.state.Tombstones > 0}
+}
 
 // scan stops before a key, unless that is nil.
 func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *wire.Stored) bool) {
@@ -144,8 +170,12 @@ func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *w
 	if before != nil {
 		end = append([]byte{recordPrefix}, before...)
 	}
-	patches := patchCursor{space: r.space, atEnd: !r.patched}
+	patches := rowCursor{space: r.space, prefix: patchPrefix, atEnd: !r.patched}
+	tombstones := rowCursor{space: r.space, prefix: tombstonePrefix, atEnd: !r.tombstones}
 	r.space.Scan(append([]byte{recordPrefix}, from...), end, false, func(key, value []byte) bool {
+		if tombstones.find(key[1:]) != nil {
+			return true
+		}
 		stored = wire.Stored{}
 		if wire.MustReread(&stored, value); stored.Patchable {
 			applyPatch(&stored, patches.find(key[1:]))
@@ -154,27 +184,28 @@ func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *w
 	})
 }
 
-// readAheadBytes is about how much of the patches a scan reads at a time.
+// readAheadBytes is about how much of the patches or tombstones a scan reads at a time.
 const readAheadBytes = 8 << 10
 
-// patchCursor follows a scan of the records through their patches, which is far cheaper than a read for each.
-type patchCursor struct {
-	space kv.Reader
-	ahead []patchRow
-	atEnd bool
+// rowCursor follows a scan of the records through their patches or tombstones, which is far cheaper than a read for each.
+type rowCursor struct {
+	space  kv.Reader
+	prefix byte
+	ahead  []sideRow
+	atEnd  bool
 }
 
-type patchRow struct{ key, value []byte }
+type sideRow struct{ key, value []byte }
 
-// find takes rising keys, and returns the row of each one's patch, or nil.
-func (c *patchCursor) find(key []byte) []byte {
+// find takes rising keys, and returns each one's row, or nil.
+func (c *rowCursor) find(key []byte) []byte {
 	for len(c.ahead) > 0 && bytes.Compare(c.ahead[0].key, key) < 0 {
 		c.ahead = c.ahead[1:]
 	}
 	if len(c.ahead) == 0 && !c.atEnd {
 		read := 0
-		c.space.Scan(append([]byte{patchPrefix}, key...), []byte{patchPrefix + 1}, false, func(key, value []byte) bool {
-			c.ahead, read = append(c.ahead, patchRow{bytes.Clone(key[1:]), bytes.Clone(value)}), read+len(key)+len(value)
+		c.space.Scan(append([]byte{c.prefix}, key...), []byte{c.prefix + 1}, false, func(key, value []byte) bool {
+			c.ahead, read = append(c.ahead, sideRow{bytes.Clone(key[1:]), bytes.Clone(value)}), read+len(key)+len(value)
 			return read < readAheadBytes
 		})
 		c.atEnd = read < readAheadBytes

@@ -27,6 +27,10 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 			if left == 0 {
 				return false
 			}
+			if l.hasTombstone(key[1:], l.space.Get) {
+				left--
+				return true
+			}
 			var stored wire.Stored
 			l.recordReader().decode(&stored, key[1:], value)
 			if entry, ok, _ := x.Entry(stored.Record, key[1:]); ok {

@@ -69,7 +69,9 @@ func (l *leader) recall(key []byte, version api.LSN) []byte {
 		})
 	}
 	if len(doc) == 0 {
-		doc = bytes.Clone(l.read(key).Record)
+		var latest wire.Stored
+		l.readRows(&latest, key)
+		doc = bytes.Clone(latest.Record)
 	}
 	var spare []byte
 	for _, p := range slices.Backward(patches) {

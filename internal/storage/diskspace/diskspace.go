@@ -4,7 +4,7 @@
 //
 //	below R     the disk is FULL: its shards go on without it, or else refuse writes that add data
 //	below R/2   the Raft log is cut to a few segments
-//	below R/4   compactions give up, and are tried again later
+//	below R/4   compactions give up, and are tried again later; if that lasts, the ballast is deleted
 //	below R/8   the ballast is deleted; if that does not help, the disk is EXHAUSTED, and deletes are refused too
 //
 // The disk is FULL sooner if the engine's next compaction would not fit above R/2, for then deletes could free nothing.
@@ -36,6 +36,8 @@ const (
 	maxReserve    = 1 << 30
 
 	amplePoll, closePoll = 250 * time.Millisecond, 25 * time.Millisecond
+	// A compaction that gives up frees what it has written well within this time.
+	crampedFor = 3 * time.Second
 )
 
 // Config says which disk to watch.
@@ -59,6 +61,8 @@ type Monitor struct {
 	mu sync.Mutex
 	// ballast is how much this process has allocated. The file may hold more, from an earlier one.
 	ballast uint64
+	// roomAt is when compactions last had room.
+	roomAt time.Time
 }
 
 // Open takes a first measurement, and deletes the ballast if the node could not start otherwise.
@@ -80,6 +84,7 @@ func (m *Monitor) Run(ctx context.Context, compactionRoom func() uint64) {
 			pause, ballast = closePoll, m.reserve(disk.SizeBytes)/2
 		}
 		m.growBallast(disk, ballast)
+		m.spendBallast(disk, time.Now())
 		select {
 		case <-ctx.Done():
 			return
@@ -104,9 +109,21 @@ func (m *Monitor) ShortensLog() bool {
 }
 
 // RoomToCompact measures anew, since a compaction can write a lot between two polls.
-func (m *Monitor) RoomToCompact() bool {
-	disk := m.measure()
+func (m *Monitor) RoomToCompact() bool { return m.roomToCompact(m.measure()) }
+
+func (m *Monitor) roomToCompact(disk *api.Disk) bool {
 	return disk.FreeBytes >= m.reserve(disk.SizeBytes)/4
+}
+
+// spendBallast gives its space to compactions that have long had none, since deletes free nothing without them.
+func (m *Monitor) spendBallast(disk *api.Disk, now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.roomAt.IsZero() || m.roomToCompact(disk) {
+		m.roomAt = now
+	} else if now.Sub(m.roomAt) > crampedFor {
+		m.dropBallast()
+	}
 }
 
 // FS returns the file system, on which a write that finds no space has the ballast deleted, and is tried once more.

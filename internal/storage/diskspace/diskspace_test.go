@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,5 +65,20 @@ func TestEachStepDownAndBackUp(t *testing.T) {
 	m.Run(once, func() uint64 { return 2 * reserve })
 	if !m.Full() {
 		t.Error("writes go on, though the next compaction would not fit")
+	}
+}
+
+func TestTheBallastGoesToCompactionsThatLongLackRoom(t *testing.T) {
+	fs := &meteredFS{FS: vfs.NewMem(), unused: 4 * reserve}
+	m := Open(Config{FS: fs, MemoryBytes: 1 << 30, Log: slog.New(slog.DiscardHandler)})
+	m.growBallast(m.Disk(), reserve/2)
+	began := time.Now()
+	m.spendBallast(m.measure(), began)
+	fs.unused = reserve/2 + reserve/5
+	if m.spendBallast(m.measure(), began.Add(crampedFor/2)); !fs.hasBallast() {
+		t.Error("one compaction that gave up has cost the ballast")
+	}
+	if m.spendBallast(m.measure(), began.Add(2*crampedFor)); !m.RoomToCompact() {
+		t.Error("deletes can free nothing, though the ballast holds the room for that")
 	}
 }

@@ -1,11 +1,13 @@
 """Tests against a real cluster, which tools/with-cluster provides."""
 
+import base64
 import http.client
 import http.server
 import json
 import os
 import re
 import signal
+import ssl
 import threading
 import time
 import unittest
@@ -16,6 +18,7 @@ from pathlib import Path
 from unittest import mock
 
 import ledgerline
+from ledgerline._tokens import _crc32c
 
 NODES = json.loads(Path(os.environ["LEDGERLINE_CLUSTER_JSON"]).read_text())["nodes"]
 ADDRESSES = [node["http"] for node in NODES]
@@ -75,6 +78,14 @@ class ClientTest(unittest.TestCase):
         written = self.table.put(record)
         self.assertEqual(self.table.get({"id": 10**37 + 1}), ledgerline.Row(record, written.version))
 
+    def test_zero_is_read_whatever_its_exponent(self) -> None:
+        node = http.client.HTTPConnection(ADDRESSES[0])
+        self.addCleanup(node.close)
+        numbers = "[0e99999999999999999999, -0.0E-99999999999999999999, 1e+00000000000000000002, 0e5]"
+        node.request("POST", f"/v1/tables/{self.name}/put?timeout_ms=15000", '{"record": {"id": 1, "n": %s}}' % numbers)
+        self.assertEqual(node.getresponse().status, 200)
+        self.assertEqual([row.record["n"] for row in self.table.scan()], [[0, 0, 100, 0]])
+
     def test_errors_have_types(self) -> None:
         version = self.table.put({"id": 1, "note": "x"}).version
         self.assertRaises(ledgerline.ConditionFailed, self.table.put, {"id": 1}, if_absent=True)
@@ -82,6 +93,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.table.update({"id": 1}, {"a": 2}, ["note"], if_version=version).record, {"id": 1, "a": 2})
         self.table.delete({"id": 1})
         self.assertRaises(ledgerline.NotFound, self.table.get, {"id": 1})
+
+    def test_a_key_that_cannot_be_sent_is_refused_and_not_shown(self) -> None:
+        for key in "secret\n", "secret\r\n", "secret\u200b":
+            with self.assertRaisesRegex(ValueError, "api_key") as raised:
+                ledgerline.Client(ADDRESSES, tls=ssl.create_default_context(), api_key=key)
+            self.assertNotIn("secret", repr(raised.exception))
 
     def test_unique_lookup(self) -> None:
         by_email = self.table.index("by_email")
@@ -109,6 +126,21 @@ class ClientTest(unittest.TestCase):
         rows = elsewhere.rows({"shop": 1}, range={"gte": {"at": 20}}, filter=[("odd", "eq", 1)], limit=2)
         self.assertEqual([row.record["id"] for row in rows], [21, 23, 25, 27, 29])
         self.assertEqual(sorted(row.record["id"] for row in table.scan(page_size=7)), list(range(30)))
+
+    def test_a_session_of_another_cluster_denies_no_write_that_it_made(self) -> None:
+        own = self.table.put({"id": 0}).token
+        body = bytearray(base64.urlsafe_b64decode(own + "==")[:-4])
+        body[1] ^= 1  # the cluster
+        foreign = base64.urlsafe_b64encode(body + _crc32c(bytes(body))).decode().rstrip("=")
+        for db in self.db, self.connect(ADDRESSES):  # The second has yet to learn its cluster.
+            with self.assertRaisesRegex(ledgerline.Invalid, "another cluster"):
+                db.session(foreign).table(self.name).put({"id": 1})
+        self.assertRaises(ledgerline.NotFound, self.table.get, {"id": 1})
+        self.connect(ADDRESSES).session(own).table(self.name).put({"id": 2})
+
+        with self.assertRaisesRegex(ledgerline.OutcomeUnknown, "was made"):
+            self.db.session(foreign).table(self.name).put({"id": 3}, request_id=ledgerline.new_request_id(), retry=True)
+        self.table.get({"id": 3})
 
     def test_a_failed_build_lists_its_records(self) -> None:
         self.table.put({"id": 1, "profile": {"email": ["a@x"]}})

@@ -146,6 +146,7 @@ type Envelope struct {
 	//	*Envelope_RejoinQuery
 	//	*Envelope_RejoinAnswer
 	//	*Envelope_Mend
+	//	*Envelope_Discard
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
 	//	*Envelope_Checksum
@@ -307,6 +308,15 @@ func (x *Envelope) GetMend() *Mend {
 	return nil
 }
 
+func (x *Envelope) GetDiscard() *Discard {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Discard); ok {
+			return x.Discard
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetSnapshotChunk() *SnapshotChunk {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_SnapshotChunk); ok {
@@ -402,6 +412,10 @@ type Envelope_Mend struct {
 	Mend *Mend `protobuf:"bytes,50,opt,name=mend,proto3,oneof"`
 }
 
+type Envelope_Discard struct {
+	Discard *Discard `protobuf:"bytes,53,opt,name=discard,proto3,oneof"`
+}
+
 type Envelope_SnapshotChunk struct {
 	SnapshotChunk *SnapshotChunk `protobuf:"bytes,10,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
 }
@@ -444,6 +458,8 @@ func (*Envelope_RejoinQuery) isEnvelope_Body() {}
 func (*Envelope_RejoinAnswer) isEnvelope_Body() {}
 
 func (*Envelope_Mend) isEnvelope_Body() {}
+
+func (*Envelope_Discard) isEnvelope_Body() {}
 
 func (*Envelope_SnapshotChunk) isEnvelope_Body() {}
 
@@ -1357,7 +1373,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"@\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xb7\b\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\"\xed\b\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1377,7 +1393,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05reply\x18\a \x01(\v2\x16.ledgerline.wire.ReplyH\x00R\x05reply\x12A\n" +
 	"\frejoin_query\x18\b \x01(\v2\x1c.ledgerline.wire.RejoinQueryH\x00R\vrejoinQuery\x12D\n" +
 	"\rrejoin_answer\x18\t \x01(\v2\x1d.ledgerline.wire.RejoinAnswerH\x00R\frejoinAnswer\x12+\n" +
-	"\x04mend\x182 \x01(\v2\x15.ledgerline.wire.MendH\x00R\x04mend\x12G\n" +
+	"\x04mend\x182 \x01(\v2\x15.ledgerline.wire.MendH\x00R\x04mend\x124\n" +
+	"\adiscard\x185 \x01(\v2\x18.ledgerline.wire.DiscardH\x00R\adiscard\x12G\n" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
@@ -1488,42 +1505,43 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*RejoinQuery)(nil),              // 10: ledgerline.wire.RejoinQuery
 	(*RejoinAnswer)(nil),             // 11: ledgerline.wire.RejoinAnswer
 	(*Mend)(nil),                     // 12: ledgerline.wire.Mend
-	(*SnapshotChunk)(nil),            // 13: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),              // 14: ledgerline.wire.SnapshotAck
-	(*Checksum)(nil),                 // 15: ledgerline.wire.Checksum
-	(*PeerHeartbeat)(nil),            // 16: ledgerline.wire.PeerHeartbeat
-	(*CrashVector)(nil),              // 17: ledgerline.wire.CrashVector
-	(*api.WriteRequest)(nil),         // 18: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),           // 19: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),          // 20: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil),         // 21: ledgerline.v1.QueryRequest
-	(*Read)(nil),                     // 22: ledgerline.wire.Read
-	(*Fetch)(nil),                    // 23: ledgerline.wire.Fetch
-	(*Refreshes)(nil),                // 24: ledgerline.wire.Refreshes
-	(*Feed)(nil),                     // 25: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 26: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 27: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 28: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 29: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 30: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 35: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 41: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 42: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 47: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 48: ledgerline.wire.ChunkReply
+	(*Discard)(nil),                  // 13: ledgerline.wire.Discard
+	(*SnapshotChunk)(nil),            // 14: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),              // 15: ledgerline.wire.SnapshotAck
+	(*Checksum)(nil),                 // 16: ledgerline.wire.Checksum
+	(*PeerHeartbeat)(nil),            // 17: ledgerline.wire.PeerHeartbeat
+	(*CrashVector)(nil),              // 18: ledgerline.wire.CrashVector
+	(*api.WriteRequest)(nil),         // 19: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 20: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 21: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 22: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 23: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 24: ledgerline.wire.Fetch
+	(*Refreshes)(nil),                // 25: ledgerline.wire.Refreshes
+	(*Feed)(nil),                     // 26: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 27: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 28: ledgerline.wire.Chunk
+	(*api.Spread)(nil),               // 29: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 30: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 31: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 32: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 33: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 35: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 36: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 37: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 38: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 39: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 40: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 41: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 42: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 43: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 44: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 45: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 46: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 47: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 48: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 49: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1535,54 +1553,55 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	10, // 6: ledgerline.wire.Envelope.rejoin_query:type_name -> ledgerline.wire.RejoinQuery
 	11, // 7: ledgerline.wire.Envelope.rejoin_answer:type_name -> ledgerline.wire.RejoinAnswer
 	12, // 8: ledgerline.wire.Envelope.mend:type_name -> ledgerline.wire.Mend
-	13, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
-	14, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	15, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
-	16, // 12: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
-	17, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
-	3,  // 14: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
-	0,  // 15: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
-	18, // 16: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	19, // 17: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	20, // 18: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	21, // 19: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	22, // 20: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	23, // 21: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	24, // 22: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
-	24, // 23: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
-	25, // 24: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	26, // 25: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	27, // 26: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	21, // 27: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	28, // 28: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	29, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	30, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	5,  // 31: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	31, // 32: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	32, // 33: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	33, // 34: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	34, // 35: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	21, // 36: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	35, // 37: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	36, // 38: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	37, // 39: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	38, // 40: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	39, // 41: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	40, // 42: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	25, // 43: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	41, // 44: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	42, // 45: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	43, // 46: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	44, // 47: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	45, // 48: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	46, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	47, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	48, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	13, // 9: ledgerline.wire.Envelope.discard:type_name -> ledgerline.wire.Discard
+	14, // 10: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
+	15, // 11: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
+	16, // 12: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
+	17, // 13: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
+	18, // 14: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
+	3,  // 15: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
+	0,  // 16: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
+	19, // 17: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	20, // 18: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	21, // 19: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	22, // 20: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	23, // 21: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	24, // 22: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	25, // 23: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
+	25, // 24: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
+	26, // 25: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	27, // 26: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	28, // 27: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	22, // 28: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
+	29, // 29: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	30, // 30: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	31, // 31: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	5,  // 32: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	32, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	33, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	34, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	35, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	22, // 37: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	36, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	37, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	38, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	39, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	40, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	41, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 44: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	42, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	43, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	44, // 47: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	45, // 48: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	46, // 49: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	47, // 50: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	48, // 51: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	49, // 52: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1603,6 +1622,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_RejoinQuery)(nil),
 		(*Envelope_RejoinAnswer)(nil),
 		(*Envelope_Mend)(nil),
+		(*Envelope_Discard)(nil),
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
 		(*Envelope_Checksum)(nil),

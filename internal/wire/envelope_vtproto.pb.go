@@ -133,6 +133,15 @@ func (m *Envelope_Mend) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_Discard) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_Discard)(nil)
+	}
+	r := new(Envelope_Discard)
+	r.Discard = m.Discard.CloneVT()
+	return r
+}
+
 func (m *Envelope_SnapshotChunk) CloneVT() isEnvelope_Body {
 	if m == nil {
 		return (*Envelope_SnapshotChunk)(nil)
@@ -1095,6 +1104,31 @@ func (this *Envelope_Mend) EqualVT(thatIface isEnvelope_Body) bool {
 		}
 		if q == nil {
 			q = &Mend{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Envelope_Discard) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_Discard)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Discard, that.Discard; p != q {
+		if p == nil {
+			p = &Discard{}
+		}
+		if q == nil {
+			q = &Discard{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2609,6 +2643,27 @@ func (m *Envelope_Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_Discard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_Discard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Discard != nil {
+		size, err := m.Discard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Envelope_Detour) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3983,6 +4038,18 @@ func (m *Envelope_Mend) SizeVT() (n int) {
 	_ = l
 	if m.Mend != nil {
 		l = m.Mend.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Envelope_Discard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Discard != nil {
+		l = m.Discard.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5382,6 +5449,47 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Envelope_Mend{Mend: v}
+			}
+			iNdEx = postIndex
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_Discard); ok {
+				if err := oneof.Discard.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Discard{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_Discard{Discard: v}
 			}
 			iNdEx = postIndex
 		case 60:

@@ -905,6 +905,102 @@ func (x *LogEnd) GetIndex() uint64 {
 	return 0
 }
 
+// Discard asks a leader whether a follower whose disk is full may throw its state away, or with `committed` answers that it may.
+type Discard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The asker's run, and the time by its monotonic clock. The answer repeats both.
+	Run     uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	AskedAt int64  `protobuf:"varint,4,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// How far the asker's state has got, and how many records it has if that is to count.
+	Applied uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	Rows    uint64 `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	// An entry that was proposed after the question came, and is committed.
+	Committed     uint64 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Discard) Reset() {
+	*x = Discard{}
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discard) ProtoMessage() {}
+
+func (x *Discard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discard.ProtoReflect.Descriptor instead.
+func (*Discard) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Discard) GetFrom() api.ReplicaID {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Discard) GetTo() api.ReplicaID {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Discard) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Discard) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Discard) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Discard) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Discard) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
 // Mend asks another replica for entries that this one's disk has lost, or with `entries` answers.
 type Mend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -919,7 +1015,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1027,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1040,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mend) GetFirst() uint64 {
@@ -990,7 +1086,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1098,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1111,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeMeta) GetRun() uint64 {
@@ -1054,7 +1150,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1162,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1175,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -1122,7 +1218,7 @@ type CrashVector struct {
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1230,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1243,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -1186,7 +1282,7 @@ type RejoinQuery struct {
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1294,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1307,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1274,7 +1370,7 @@ type RejoinAnswer struct {
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1382,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1395,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -1425,7 +1521,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1533,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1546,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -1523,7 +1619,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1631,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1644,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -1594,7 +1690,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1702,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1715,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1687,7 +1783,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1795,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1808,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -1881,7 +1977,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc4\x01\n" +
+	"\aDiscard\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x19\n" +
+	"\basked_at\x18\x04 \x01(\x03R\aaskedAt\x12\x18\n" +
+	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\x04R\x04rows\x12\x1c\n" +
+	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\x97\x01\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
@@ -1972,7 +2076,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
@@ -1984,49 +2088,50 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Applied)(nil),         // 7: ledgerline.wire.Applied
 	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
 	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
-	(*Mend)(nil),            // 10: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 11: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 12: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 13: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 14: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 15: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 17: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 18: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 19: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 20: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 21: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 22: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 23: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 24: ledgerline.v1.Disk.State
+	(*Discard)(nil),         // 10: ledgerline.wire.Discard
+	(*Mend)(nil),            // 11: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 12: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 13: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 14: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 15: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 16: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 17: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 18: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 19: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 20: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 21: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 22: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 23: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 24: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 25: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	20, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	20, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	20, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	20, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	21, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	21, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	21, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	21, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	5,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	21, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	22, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	22, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	23, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	24, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
 	9,  // 13: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
 	9,  // 14: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
 	1,  // 15: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 17: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 18: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 17: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 18: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
 	5,  // 19: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
 	6,  // 20: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	9,  // 21: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 22: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	24, // 22: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
 	9,  // 23: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	17, // 24: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	24, // 25: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	18, // 24: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	25, // 25: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
@@ -2045,7 +2150,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,6 +129,13 @@ func (w *watched) State() []byte {
 	return append(place, w.Machine.State()...)
 }
 
+func (w *watched) Rows() uint64 {
+	if counted, ok := w.Machine.(shard.Counted); ok {
+		return counted.Rows()
+	}
+	return 0
+}
+
 func (w *watched) Apply(command []byte) any {
 	plain := w.readable(command)
 	w.digest = w.digest*31 + xxhash.Sum64(command)

@@ -69,9 +69,11 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 		command, n := protowire.ConsumeBytes(data)
 		data = data[n:]
 		var result any
-		if len(command) > 0 && command[0] == checkCommand {
+		switch {
+		case len(command) == 0: // It only shows that a majority has the log: see discard.go.
+		case command[0] == checkCommand:
 			span = r.applyCheck(command[1:])
-		} else {
+		default:
 			result = r.machine.Apply(command)
 		}
 		if own {

@@ -14,7 +14,7 @@ import (
 // leader of that term finds the log empty, and sends a snapshot.
 //
 // The old space may be the shard's last copy, so it stays on disk until that snapshot is
-// installed. One record in the log names both spaces, and a crash before it undoes the rebuild.
+// installed, or discard.go has shown that it is not. One record in the log names both spaces, and a crash before it undoes the rebuild.
 
 // Rebuild makes this node's replica of a shard give up its state. It does nothing, and returns
 // false, if there is no such replica, or no other voter to copy from. It must not be called from

@@ -155,6 +155,10 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 		if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
 			r.receiveChunk(from, body.SnapshotChunk)
 		}
+	case *wire.Envelope_Discard:
+		if r.heeds(from, e.VectorHash, body.Discard.From, body.Discard.To) {
+			r.receiveDiscard(from, body.Discard)
+		}
 	case *wire.Envelope_Checksum:
 		r.receiveChecksum(from, body.Checksum)
 	case *wire.Envelope_SnapshotAck:

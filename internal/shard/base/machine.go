@@ -143,6 +143,9 @@ func (m *machine) State() []byte {
 	return wire.Encode(m.state)
 }
 
+// Rows makes a base shard a shard.Counted.
+func (m *machine) Rows() uint64 { return m.state.Rows }
+
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // In a new era it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term api.Term) {

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// The Raft log keeps a few dozen of the records below, or all of them.
+	shortLog, longLog = 24 << 10, 8 << 20
+	recordBytes       = 1 << 10
+)
+
+// smallDisk is a world with one shard. Its small machine follows, and its disk is full while it stores over capacity bytes.
+type smallDisk struct {
+	*world
+	shard                api.ShardID
+	leader, other, small *machine
+	capacity             int
+}
+
+func withSmallDisk(t *testing.T, seed uint64, retainBytes int64, capacity int) *smallDisk {
+	w := plainWorld(t, seed, func(s *settings) { s.retainBytes, s.snapshotChunkBytes, s.patchBytes = retainBytes, 4<<10, 1<<20 })
+	table := &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 1}
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, nil)
+	w.rest()
+	d := &smallDisk{world: w, shard: w.view.TableNamed(orders).Ranges[0].Shard, capacity: capacity}
+	d.leader = w.truths[d.shard].leader().machine
+	for _, m := range w.view.Shard(d.shard).Members {
+		if home := w.homes[m.Node]; home != d.leader {
+			d.other, d.small = d.small, home
+		}
+	}
+	var measure func()
+	measure = func() {
+		if d.small.shortOfSpace = 0; d.small.storedBytes() > d.capacity {
+			d.small.shortOfSpace = 1
+		}
+		w.after(20*time.Millisecond, measure)
+	}
+	measure()
+	return d
+}
+
+func (d *smallDisk) ask(req *wire.Request) (reply *wire.Reply, err error) {
+	c, done := d.newClient("client"), false
+	c.timeout = 2 * time.Second
+	c.call(d.shard, req, func(_ history.Call, r *wire.Reply, e error) { reply, err, done = r, e, true })
+	d.await("an answer", func() bool { return done })
+	return reply, err
+}
+
+// write puts or deletes the records from one id up to another.
+func (d *smallDisk) write(op api.WriteRequest_Op, from, to int64) {
+	for id := from; id < to; id++ {
+		req := &api.WriteRequest{Table: orders, Op: op, Key: fields{"id": id}.Encode()}
+		if op == api.WriteRequest_PUT {
+			req.Key, req.Fields = nil, fields{"id": id, "note": strings.Repeat("n", recordBytes)}.Encode()
+		}
+		if _, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}}); err != nil {
+			d.fail("writing record %d: %v", id, err)
+		}
+	}
+}
+
+func (d *smallDisk) get(id int64) error {
+	_, err := d.ask(&wire.Request{Op: &wire.Request_Get{Get: &api.GetRequest{Table: orders, Key: fields{"id": id}.Encode()}}})
+	return err
+}
+
+func (d *smallDisk) discards() uint64 { return d.small.process.host.Stats().Rebuilds }
+
+// heals demands that the small machine catches up unaided, and then makes a majority.
+func (d *smallDisk) heals() {
+	healthy := func(r *wire.Report) bool { return r.Shard == d.shard && r.HealthyReplicas == 3 }
+	d.sleep(2 * time.Second)
+	if !d.wait(time.Minute, func() bool { return slices.ContainsFunc(d.reports(), healthy) }) {
+		d.fail("the small disk still holds %d bytes, and its replica is behind", d.small.storedBytes())
+	}
+	d.leader.crash(false)
+	if err := d.get(0); err != nil {
+		d.fail("a read without the leader: %v", err)
+	}
+}
+
+func TestDeletesFreeANodeThatHasLongBeenFull(t *testing.T) {
+	for _, retainBytes := range []int64{shortLog, longLog} {
+		d := withSmallDisk(t, 1, retainBytes, 200*recordBytes)
+		d.write(api.WriteRequest_PUT, 0, 400)
+		d.write(api.WriteRequest_DELETE, 20, 400)
+		d.heals()
+	}
+}
+
+func TestASnapshotNeedsNoRoomBesideTheStateThatItReplaces(t *testing.T) {
+	d := withSmallDisk(t, 1, shortLog, 600*recordBytes)
+	d.write(api.WriteRequest_PUT, 0, 400)
+	d.small.crash(false)
+	d.write(api.WriteRequest_PUT, 0, 200)
+	d.small.boot()
+	d.heals()
+}
+
+func TestAFullNodeKeepsAStateThatTheLogCanMend(t *testing.T) {
+	d := withSmallDisk(t, 1, longLog, 200*recordBytes)
+	d.write(api.WriteRequest_PUT, 0, 400)
+	if d.sleep(time.Minute); d.discards() > 0 {
+		d.fail("the state was discarded")
+	}
+}
+
+// The second follower is lost at some moment before the full one asks, and the leader may not know yet.
+func TestAFullNodeKeepsItsStateWithoutAMajorityElsewhere(t *testing.T) {
+	for lead := 50 * time.Millisecond; lead < time.Second; lead += 200 * time.Millisecond {
+		d := withSmallDisk(t, 1, shortLog, 1<<30)
+		d.write(api.WriteRequest_PUT, 0, 20)
+		d.capacity = 0
+		filled := d.now
+		d.write(api.WriteRequest_PUT, 20, 200)
+		d.sleep(filled + 3*time.Second - lead - d.now)
+		d.other.process.freeze(time.Minute)
+		if d.sleep(30 * time.Second); d.discards() > 0 || d.small.storedBytes() < 20*recordBytes {
+			d.fail("the state was discarded %v after the loss", lead)
+		}
+	}
+}
+
+// Two old disks must believe each other, unless the third knows better. It still does when it has discarded what it knew.
+func TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks(t *testing.T) {
+	d := withSmallDisk(t, 1, shortLog, 1<<30)
+	old := map[*machine]*disk{d.leader: d.leader.image(), d.other: d.other.image()}
+	d.write(api.WriteRequest_PUT, 0, 20)
+	d.capacity = 0
+	d.write(api.WriteRequest_PUT, 20, 200)
+	d.await("the discard", func() bool { return d.discards() > 0 })
+	d.sleep(2 * time.Second)
+	both := []*machine{d.leader, d.other}
+	for _, m := range both {
+		m.crash(true)
+	}
+	for _, m := range both {
+		m.disk = old[m]
+		m.boot()
+	}
+	d.capacity = 1 << 30
+	for range 10 {
+		if asRefusal(d.get(0)).GetCode() == api.Error_NOT_FOUND {
+			d.fail("an acknowledged write is denied")
+		}
+	}
+}
+
+// The small disk cannot hold the shard at all, so no second replica can take the new leader's first entry.
+func TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+	d := withSmallDisk(t, 1, shortLog, 200*recordBytes)
+	d.write(api.WriteRequest_PUT, 0, 400)
+	d.sleep(10 * time.Second)
+	d.leader.crash(false)
+	d.sleep(30 * time.Second)
+	var broken error
+	if err := d.get(0); err != nil {
+		broken = fmt.Errorf("a read gets %w", err)
+	}
+	xfail.Known(t, "bug 52", broken)
+
+	d.capacity = 1 << 30
+	d.sleep(15 * time.Second)
+	if err := d.get(399); err != nil {
+		d.fail("a read after the disk was enlarged: %v", err)
+	}
+}

@@ -42,7 +42,7 @@ A quiet node had 188 MiB of data before a drop, and none two minutes later; befo
 "Keeps up" matters: a majority that counted a replica which is still being rebuilt could not commit a new leader's first entry, and reads would wait for that.
 The catalog's replicas are never paused, since their entries are small. A leader no longer begins a snapshot for a full node, which took no chunk but held up other replicas' turns.
 
-The price is that of a node that is down. The full replica falls behind, so a second failure can stop its shards, where before they would have served reads. Deletes do not reach it either, so it needs a larger disk, a drop or a drain.
+The price is that of a node that is down. The full replica falls behind, so a second failure can stop its shards, where before they would have served reads. Deletes do not reach it either, so it needed a larger disk, a drop or a drain, until it learned to [discard its state](bug-50-full-node-never-recovers.md).
 With disks of 1000, 1000 and 100 MiB, all 1,200 writes of 100 KB are taken, and the small node catches up unaided once its disk is enlarged (`TestTheOthersGoOnWithoutOneFullDisk`).
 In one run of `bench steady` at 3,000 operations a second on three nodes, another program kept one disk full for 25 of the 50 s. No call failed, the audit passed, and the full node's free space did not change in the last 15 s of that.
 The writes' p99 was 12 to 25 ms in the second in which it filled, and 49 to 137 ms in the one in which it caught up, against 2 to 10 ms in most others.

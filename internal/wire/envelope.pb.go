@@ -774,7 +774,7 @@ func (x *Request) GetChunk() *Chunk {
 	return nil
 }
 
-func (x *Request) GetBucket() *api.QueryRequest {
+func (x *Request) GetBucket() *Bucket {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Bucket); ok {
 			return x.Bucket
@@ -914,8 +914,7 @@ type Request_Chunk struct {
 }
 
 type Request_Bucket struct {
-	// A query for one bucket of a spread value.
-	Bucket *api.QueryRequest `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
+	Bucket *Bucket `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
 }
 
 type Request_Spread struct {
@@ -1420,7 +1419,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xe1\t\n" +
+	"\x06ANSWER\x10\x03\"\xdd\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1439,8 +1438,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04feed\x18\t \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x121\n" +
 	"\x06intent\x18\n" +
 	" \x01(\v2\x17.ledgerline.wire.IntentH\x00R\x06intent\x12.\n" +
-	"\x05chunk\x18\v \x01(\v2\x16.ledgerline.wire.ChunkH\x00R\x05chunk\x125\n" +
-	"\x06bucket\x18\f \x01(\v2\x1b.ledgerline.v1.QueryRequestH\x00R\x06bucket\x12/\n" +
+	"\x05chunk\x18\v \x01(\v2\x16.ledgerline.wire.ChunkH\x00R\x05chunk\x121\n" +
+	"\x06bucket\x18\f \x01(\v2\x17.ledgerline.wire.BucketH\x00R\x06bucket\x12/\n" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
@@ -1521,27 +1520,28 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Feed)(nil),                     // 26: ledgerline.wire.Feed
 	(*Intent)(nil),                   // 27: ledgerline.wire.Intent
 	(*Chunk)(nil),                    // 28: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 29: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 30: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 31: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 32: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 33: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 34: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 35: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 36: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 37: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 38: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 39: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 40: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 41: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 42: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 43: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 44: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 45: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 46: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 47: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 48: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 49: ledgerline.wire.ChunkReply
+	(*Bucket)(nil),                   // 29: ledgerline.wire.Bucket
+	(*api.Spread)(nil),               // 30: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 31: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 32: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 33: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 37: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 38: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 39: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 40: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 41: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 42: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 43: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 44: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 45: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 46: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 47: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 48: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 49: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 50: ledgerline.wire.ChunkReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1572,31 +1572,31 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	26, // 25: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
 	27, // 26: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
 	28, // 27: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	22, // 28: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	29, // 29: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	30, // 30: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	31, // 31: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	29, // 28: ledgerline.wire.Request.bucket:type_name -> ledgerline.wire.Bucket
+	30, // 29: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	31, // 30: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	32, // 31: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
 	5,  // 32: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	32, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	33, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	34, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	35, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	33, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
 	22, // 37: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	36, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	37, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	38, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	39, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	40, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	41, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	37, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	38, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	39, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	40, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	41, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	42, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
 	26, // 44: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	42, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	43, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	44, // 47: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	45, // 48: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	46, // 49: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	47, // 50: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	48, // 51: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	49, // 52: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	43, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	44, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	45, // 47: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	46, // 48: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	47, // 49: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	48, // 50: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	49, // 51: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	50, // 52: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
 	53, // [53:53] is the sub-list for method output_type
 	53, // [53:53] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name

@@ -89,6 +89,12 @@ func (s *Stats) Add(t Stats) {
 type world struct {
 	// trialCreated is when the table whose name is reused was last created. It is zero while that is under way.
 	trialCreated time.Time
+	// sentIDs holds each time in a request id that was the latest so far, and when it was first sent.
+	sentIDs []sentID
+	// slowest is the most that any machine's wall clock has been behind.
+	slowest time.Duration
+	// misled says that callers go by the machines' clocks even if those are ahead.
+	misled bool
 
 	*schedule
 	settings
@@ -177,6 +183,8 @@ type settings struct {
 	hotRate, hotReads int
 	// With a small bound, the buckets of a spread value are often asked twice.
 	maxBucketRows int
+	// With a small bound, pages often stop early. It goes by the seed, so that it draws nothing.
+	maxChecked int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
 	// So many clients in a hundred cannot reach some nodes, and have their calls forwarded.
@@ -223,6 +231,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),
 		maxBucketRows:      oneOf(s, 0, 1, 2),
+		maxChecked:         map[uint64]int{4: 1, 7: 3}[seed%11],
 		relayed:            oneOf(s, 0, 30, 90),
 		spanSources:        oneOf(s, 0, 2, 3),
 		markFirst:          s.chance(30),

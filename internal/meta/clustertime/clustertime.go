@@ -2,7 +2,7 @@
 //
 // A base shard refuses a request id that is far ahead of its time, and a node draws ids for the callers that
 // give none. By its own wall clock, one node that is set wrongly would fail those writes. So the catalog takes the median
-// of the clocks in the heartbeats, and tells it to every node. No answer depends on it: if it is wrong, writes are refused.
+// of the clocks in the heartbeats, and tells it to every node. No answer depends on it: it only steers new ids (package idtime).
 package clustertime
 
 import (
@@ -19,11 +19,17 @@ const tolerance = 5 * time.Second
 // Clock is one node's estimate. Any goroutine may use it. Until it is set, it follows the wall clock.
 type Clock struct {
 	// origin is the cluster's time, in nanoseconds since 1970, at which the monotonic clock read 0.
-	origin atomic.Int64
+	origin, dispute atomic.Int64
 }
 
-// Set says what the cluster's time is at a reading of the monotonic clock.
-func (c *Clock) Set(told time.Time, now time.Duration) { c.origin.Store(told.Add(-now).UnixNano()) }
+// Set says what the cluster's time is at a reading of the monotonic clock, and how far half of the clocks are ahead of it.
+func (c *Clock) Set(told time.Time, dispute, now time.Duration) {
+	c.origin.Store(told.Add(-now).UnixNano())
+	c.dispute.Store(int64(dispute))
+}
+
+// Dispute returns how far half of the clocks are ahead of the cluster's time.
+func (c *Clock) Dispute() time.Duration { return time.Duration(c.dispute.Load()) }
 
 // Read returns the cluster's time.
 func (c *Clock) Read(own sched.Clock) time.Time {

@@ -148,6 +148,7 @@ var indexedFields = func() (names []string) {
 }()
 
 func (s *benchShard) Now() time.Duration          { return s.now }
+func (s *benchShard) ClockDispute() time.Duration { return 0 }
 func (s *benchShard) ClusterTime() time.Time      { return time.Unix(1e9, 0).Add(s.now) }
 func (s *benchShard) Rand() *rand.Rand            { return s.rng }
 func (s *benchShard) View() *topology.View        { return s.view }

@@ -17,6 +17,7 @@ const (
 	// The Raft log keeps a few dozen of the records below, or all of them.
 	shortLog, longLog = 24 << 10, 8 << 20
 	recordBytes       = 1 << 10
+	measureInterval   = 200 * time.Millisecond
 )
 
 // smallDisk is a world with one shard. Its small machine follows, and its disk is full while it stores over capacity bytes.
@@ -27,8 +28,8 @@ type smallDisk struct {
 	capacity             int
 }
 
-func withSmallDisk(t *testing.T, seed uint64, retainBytes int64, capacity int) *smallDisk {
-	w := plainWorld(t, seed, func(s *settings) { s.retainBytes, s.snapshotChunkBytes, s.patchBytes = retainBytes, 4<<10, 1<<20 })
+func withSmallDisk(t *testing.T, retainBytes int64, capacity int) *smallDisk {
+	w := plainWorld(t, 1, func(s *settings) { s.retainBytes, s.snapshotChunkBytes, s.patchBytes = retainBytes, 4<<10, 1<<20 })
 	table := &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 1}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, nil)
 	w.rest()
@@ -44,7 +45,7 @@ func withSmallDisk(t *testing.T, seed uint64, retainBytes int64, capacity int) *
 		if d.small.shortOfSpace = 0; d.small.storedBytes() > d.capacity {
 			d.small.shortOfSpace = 1
 		}
-		w.after(20*time.Millisecond, measure)
+		w.after(measureInterval, measure)
 	}
 	measure()
 	return d
@@ -58,7 +59,7 @@ func (d *smallDisk) ask(req *wire.Request) (reply *wire.Reply, err error) {
 	return reply, err
 }
 
-// write puts or deletes the records from one id up to another.
+// write puts or deletes the records from one id up to another. It pauses now and then, so that a full disk is noticed in time.
 func (d *smallDisk) write(op api.WriteRequest_Op, from, to int64) {
 	for id := from; id < to; id++ {
 		req := &api.WriteRequest{Table: orders, Op: op, Key: fields{"id": id}.Encode()}
@@ -68,7 +69,17 @@ func (d *smallDisk) write(op api.WriteRequest_Op, from, to int64) {
 		if _, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}}); err != nil {
 			d.fail("writing record %d: %v", id, err)
 		}
+		if id%50 == 49 {
+			d.sleep(measureInterval)
+		}
 	}
+}
+
+// fill makes the small disk full from now on, and then writes until its replica is off the log.
+func (d *smallDisk) fill() {
+	d.capacity, d.small.shortOfSpace = 0, 1
+	d.sleep(time.Second / 2)
+	d.write(api.WriteRequest_PUT, 20, 200)
 }
 
 func (d *smallDisk) get(id int64) error {
@@ -93,7 +104,7 @@ func (d *smallDisk) heals() {
 
 func TestDeletesFreeANodeThatHasLongBeenFull(t *testing.T) {
 	for _, retainBytes := range []int64{shortLog, longLog} {
-		d := withSmallDisk(t, 1, retainBytes, 200*recordBytes)
+		d := withSmallDisk(t, retainBytes, 200*recordBytes)
 		d.write(api.WriteRequest_PUT, 0, 400)
 		d.write(api.WriteRequest_DELETE, 20, 400)
 		d.heals()
@@ -101,7 +112,7 @@ func TestDeletesFreeANodeThatHasLongBeenFull(t *testing.T) {
 }
 
 func TestASnapshotNeedsNoRoomBesideTheStateThatItReplaces(t *testing.T) {
-	d := withSmallDisk(t, 1, shortLog, 600*recordBytes)
+	d := withSmallDisk(t, shortLog, 600*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	d.small.crash(false)
 	d.write(api.WriteRequest_PUT, 0, 200)
@@ -110,7 +121,7 @@ func TestASnapshotNeedsNoRoomBesideTheStateThatItReplaces(t *testing.T) {
 }
 
 func TestAFullNodeKeepsAStateThatTheLogCanMend(t *testing.T) {
-	d := withSmallDisk(t, 1, longLog, 200*recordBytes)
+	d := withSmallDisk(t, longLog, 200*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	if d.sleep(time.Minute); d.discards() > 0 {
 		d.fail("the state was discarded")
@@ -119,12 +130,11 @@ func TestAFullNodeKeepsAStateThatTheLogCanMend(t *testing.T) {
 
 // The second follower is lost at some moment before the full one asks, and the leader may not know yet.
 func TestAFullNodeKeepsItsStateWithoutAMajorityElsewhere(t *testing.T) {
-	for lead := 50 * time.Millisecond; lead < time.Second; lead += 200 * time.Millisecond {
-		d := withSmallDisk(t, 1, shortLog, 1<<30)
+	for lead := 100 * time.Millisecond; lead < time.Second; lead += 200 * time.Millisecond {
+		d := withSmallDisk(t, shortLog, 1<<30)
 		d.write(api.WriteRequest_PUT, 0, 20)
-		d.capacity = 0
 		filled := d.now
-		d.write(api.WriteRequest_PUT, 20, 200)
+		d.fill()
 		d.sleep(filled + 3*time.Second - lead - d.now)
 		d.other.process.freeze(time.Minute)
 		if d.sleep(30 * time.Second); d.discards() > 0 || d.small.storedBytes() < 20*recordBytes {
@@ -135,11 +145,10 @@ func TestAFullNodeKeepsItsStateWithoutAMajorityElsewhere(t *testing.T) {
 
 // Two old disks must believe each other, unless the third knows better. It still does when it has discarded what it knew.
 func TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks(t *testing.T) {
-	d := withSmallDisk(t, 1, shortLog, 1<<30)
+	d := withSmallDisk(t, shortLog, 1<<30)
 	old := map[*machine]*disk{d.leader: d.leader.image(), d.other: d.other.image()}
 	d.write(api.WriteRequest_PUT, 0, 20)
-	d.capacity = 0
-	d.write(api.WriteRequest_PUT, 20, 200)
+	d.fill()
 	d.await("the discard", func() bool { return d.discards() > 0 })
 	d.sleep(2 * time.Second)
 	both := []*machine{d.leader, d.other}
@@ -160,7 +169,7 @@ func TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks(t *testing.T) {
 
 // The small disk cannot hold the shard at all, so no second replica can take the new leader's first entry.
 func TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
-	d := withSmallDisk(t, 1, shortLog, 200*recordBytes)
+	d := withSmallDisk(t, shortLog, 200*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	d.sleep(10 * time.Second)
 	d.leader.crash(false)

@@ -12,6 +12,6 @@ The follower then takes the path of any replica that is rebuilt: it is damaged, 
 and `TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks` if the discard leaves no trace. That one also found [a hole in the restart rule](bug-damaged-replica-lowers-its-target.md).
 The rule is argued and simulated, and not modelled: the models have no damaged disks.
 
-**The cost.** One message and the empty command, in format 3. A replica that has discarded its state is no last copy for a `give-up`.
+**The cost.** One message and the empty command, in format 3. Each discard costs its shard an election, as any rebuild does. A replica that has discarded its state is no last copy for a `give-up`.
 Until it is rebuilt it recovers at every start, so if its process restarts while a second node is dead it waits for that node, as after a reboot.
 A disk that is too small for its replicas is filled by a new try every quarter of a minute or so.

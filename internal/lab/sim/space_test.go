@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -62,7 +63,7 @@ func (d *smallDisk) ask(req *wire.Request) (reply *wire.Reply, err error) {
 // write puts or deletes the records from one id up to another. It pauses now and then, so that a full disk is noticed in time.
 func (d *smallDisk) write(op api.WriteRequest_Op, from, to int64) {
 	for id := from; id < to; id++ {
-		req := &api.WriteRequest{Table: orders, Op: op, Key: fields{"id": id}.Encode()}
+		req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.leader.process.Wall(), d.rand.Uint64()).Bytes(), Op: op, Key: fields{"id": id}.Encode()}
 		if op == api.WriteRequest_PUT {
 			req.Key, req.Fields = nil, fields{"id": id, "note": strings.Repeat("n", recordBytes)}.Encode()
 		}

@@ -4,7 +4,7 @@
 
 **Cause.** They drew their own ids, and did not draw again. Nor did a node for a change without an id, and the catalog's refusal named no time.
 
-**Fix.** All draw again by the time in the refusal, through `idtime.Draw` or Python's `_draw`, and only if no try under the old id can take effect.
+**Fix.** All draw again by the time in the refusal, through `idtime.Draw` or Python's `_draw`, and only if no try under the old id can take effect. `import` does so in its next round.
 
 **Tests.** `TestCommandsWorkThoughTheirClockIsAhead`, `test_a_clock_that_is_ahead_fails_no_change`.
 

@@ -55,7 +55,7 @@ A try names its table by name. We first let results go with their table, so a wr
 | Keep the old shards, and ask them | The new table would depend on shards that were dropped to be rid of them. |
 | Hand over all results | Ten minutes of a busy table are millions. |
 | Hand over a digest | Built first, and removed in d2c82d3. It listed 4,096 ids of each kind for the last 4,096 drops, and was wrong beyond either. |
-| **Hand over the latest time in any id** | Chosen, once [every id had a time](late-tries.md). Each base shard reports it with its fence. |
+| **Hand over the latest time in any id** | Chosen, once [every id had a time](late-tries.md). Each base shard reports it with its fence. It has since [become spans](bug-38-one-fast-clock.md). |
 
 The catalog keeps 65,536 such times, by the hash of the name, so it forgets none. A caller whose clock is a little ahead would make the new table refuse
 everybody's ids for a while, so the creation waits until that time has come. A shard that was given up reports nothing, and is taken to have had the latest id that it could.

@@ -43,7 +43,7 @@ If most nodes' clocks are over 15 s slow, callers' own ids are refused, and the 
 - That this is always less than the retention. With a retention of a second, an id that was 5 s ahead expired first and had others refused. Expiry now waits for it.
 - That a retry which lacks the table's key needs no log entry. Its first try may fit the table after the next drop.
 
-**What is left.** The catalog remembers its last 4,096 changes by id, and takes an older one for new. If the clocks of most nodes and of a caller were once far ahead together, a table that is dropped afterwards leaves its name unusable until that time.
+**What was left** of clocks that had been ahead is [mended since](bug-39-clocks-set-right.md).
 
 ## Telling writes apart
 

@@ -22,5 +22,10 @@ func TestCommandsWorkThoughTheirClockIsAhead(t *testing.T) {
 	s.ok("put notes id=1 --if-absent", `version 1`)
 	s.ok("update notes id=1 --set n=2", `version 2`)
 	s.ok("delete notes id=1", `version 3`)
+	if err := os.WriteFile(filepath.Join(s.dir, "notes.jsonl"), []byte("{\"id\":2}\n{\"id\":3}\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s.ok("import notes notes.jsonl", ``)
+	s.ok("get notes id=3", ``)
 	s.ok("table drop notes --yes", ``)
 }

@@ -90,7 +90,9 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	// As in a commit, for a shard that has none to carry it.
+	Revealed      api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *BaseCommand) GetAge() bool {
 		return x.Age
 	}
 	return false
+}
+
+func (x *BaseCommand) GetRevealed() api.LSN {
+	if x != nil {
+		return x.Revealed
+	}
+	return 0
 }
 
 // Commit decides an attempt.
@@ -1058,13 +1067,14 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xcc\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\xf1\x01\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\"\xf7\x05\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x12#\n" +
+	"\brevealed\x18\x10 \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\"\xf7\x05\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +

@@ -30,6 +30,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Scanned = m.Scanned.CloneVT()
 	r.Trim = m.Trim
 	r.Age = m.Age
+	r.Revealed = m.Revealed
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -419,6 +420,9 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 		return false
 	}
 	if this.Age != that.Age {
+		return false
+	}
+	if this.Revealed != that.Revealed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -970,6 +974,13 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revealed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revealed))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Age {
 		i--
@@ -1948,6 +1959,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Age {
 		n += 2
 	}
+	if m.Revealed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revealed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2501,6 +2515,25 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Age = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revealed", wireType)
+			}
+			m.Revealed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revealed |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

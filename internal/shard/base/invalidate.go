@@ -2,6 +2,7 @@ package base
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -68,6 +69,7 @@ func (l *leader) invalidate(h *hidden) {
 
 func (l *leader) reveal(h *hidden) {
 	l.hidden = slices.DeleteFunc(l.hidden, func(other *hidden) bool { return other == h })
+	l.lastRevealed, l.revealedAt = max(l.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
 	for _, send := range h.waiting {
 		send()
 	}
@@ -80,6 +82,17 @@ func (l *leader) revealed() api.LSN {
 		return l.hidden[0].invalidation.mutation.Version - 1
 	}
 	return l.state.Lsn
+}
+
+// idleAfter is how long the news that a change is revealed waits for a commit to carry it.
+const idleAfter = time.Second
+
+// logRevealed keeps the next leader of an idle shard from hiding its last changes again.
+func (l *leader) logRevealed(now time.Duration) {
+	if l.lastRevealed > l.state.Revealed && l.lastRevealed <= l.revealed() && now >= l.revealedAt+idleAfter {
+		l.lastRevealed = 0
+		l.propose(&wire.BaseCommand{Revealed: l.revealed()}, func(any) {})
+	}
 }
 
 // replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.

@@ -39,6 +39,9 @@ type leader struct {
 
 	scanners                  []*scanner
 	defining, trimming, aging bool
+	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
+	lastRevealed api.LSN
+	revealedAt   time.Duration
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -105,6 +108,7 @@ func (l *leader) Tick() {
 	l.startScans()
 	l.rescanIfMended(now)
 	l.trimLog(now)
+	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
 }
 

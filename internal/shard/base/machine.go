@@ -176,6 +176,8 @@ func (m *machine) Apply(data []byte) any {
 		}
 	case c.Trim != 0:
 		m.trim(c.Trim)
+	case c.Revealed != 0:
+		m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	case c.Age:
 		m.ageIdempotencyRecords()
 	default:

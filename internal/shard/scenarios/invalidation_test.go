@@ -98,3 +98,12 @@ func TestADeposedLeaderDoesNotShowAHiddenCloseThatItsSuccessorLacks(t *testing.T
 	page.waits(tick)
 	s.expect(len(orders.list().ids()) == 3, "the scenario needs a successor that still lists the order")
 }
+
+func TestANewLeaderDoesNotHideAnIdleShardsLastCloseAgain(t *testing.T) {
+	s, _, closing, _ := hiddenClose(t)
+	s.Run(wire.SourceLeaseTime)
+	closing.succeeds()
+	s.Run(2 * time.Second)
+	s.home("ann").FailOver()
+	s.get("ann").succeedsAtOnce()
+}

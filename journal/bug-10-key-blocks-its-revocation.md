@@ -8,6 +8,7 @@ of every caller was refused as too old, `api-key revoke` among them (`key_blocks
 **Fix.** The forgotten times are kept for each table, and once for the cluster (`catalog/outcomes.go`). That leaves an admin of the cluster, who shares
 the revocation's scope. But a late revocation can harm only a key that was made after it. So each key keeps the times of the revocations before
 its own creation, and its revocation is judged by those alone. No later request adds to them.
+And the outcomes of revocations are kept apart, or a flood could have one forgotten while its caller still waits for the nodes.
 
 **Tests.** `TestATablesAdminHasNobodyElsesChangeRefused`, `TestAKeyIsRevokedOnceWhateverAnAdminOfTheClusterDoes`.
 

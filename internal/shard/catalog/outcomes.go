@@ -48,16 +48,21 @@ func timeOf(o *wire.AlterOutcome) *api.TimeSpan {
 	return &api.TimeSpan{First: o.RequestMs, Last: o.RequestMs}
 }
 
-// keepOutcome puts an outcome in the place of the oldest.
+// keepOutcome puts an outcome in the place of the oldest. Those that revoked a key have a ring of their
+// own, so that no flood has one forgotten while its caller waits for the nodes to hear of it.
 func (m *machine) keepOutcome(o *wire.AlterOutcome) {
-	slot := key(outcomeKey, uint32(m.recorded%maxOutcomes))
+	count, first := &m.recorded, uint64(0)
+	if o.Revocation && o.Code == 0 {
+		count, first = &m.revocations, maxOutcomes
+	}
+	slot := key(outcomeKey, uint32(first+*count%maxOutcomes))
 	if oldest := decode[wire.AlterOutcome](m.space.Get(slot)); oldest.RequestId != 0 {
 		delete(m.outcomes, oldest.RequestId)
 		m.addTimes(key(forgottenKey, oldest.Scope), timeOf(oldest))
 	}
 	m.space.Set(slot, wire.Encode(o))
 	m.outcomes[o.RequestId] = o
-	m.recorded++
+	*count++
 	if o.Revocation {
 		m.addTimes([]byte{revokedKey}, timeOf(o))
 	}

@@ -114,10 +114,19 @@ func TestAKeyIsRevokedOnceWhateverAnAdminOfTheClusterDoes(t *testing.T) {
 	w.failOver()
 	revoke := w.revokeKey("stolen")
 	w.do(revoke)
+	w.flood(func() *wire.CatalogRequest { return w.revokeKey("none") })
+	w.failOver()
+	w.do(revoke) // Its caller may still be waiting for the nodes to hear of it.
 
 	create := w.createKey("stolen")
 	w.do(drawnAt(time.UnixMilli(w.ask(create).Error.GetClusterTimeMs()), create))
-	w.flood(func() *wire.CatalogRequest { return w.dropTable("scratch") })
+	for range maxOutcomes {
+		other := w.createKey("other")
+		other.GetAlter().RequestId = 0
+		w.send(other)
+		w.send(drawnAt(w.wall().Add(-time.Hour), w.revokeKey("other")))
+	}
+	w.run(time.Second)
 	w.refused(w.ask(revoke).Error, api.Error_INVALID)
 	if apiKeyNamed(w.view(), "stolen") == nil {
 		t.Error("a late revocation took the next key of its name")

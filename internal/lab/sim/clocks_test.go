@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -89,4 +91,20 @@ func (l *workload) writeByRightClock(table string, n int64) (draws int) {
 		l.fail("with every clock right, a write failed: %v", err)
 	}
 	return draws
+}
+
+func TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow(t *testing.T) {
+	w := plainWorld(t, 1)
+	load := newWorkload(w)
+	load.createTables()
+	w.rest()
+	for _, m := range w.machines[1:] {
+		m.jumpClockBy(-time.Minute)
+	}
+	w.sleep(4 * time.Second)
+	var broken error
+	if draws := load.writeByRightClock(orders, 0); draws > 1 {
+		broken = errors.New("an id of the right time was refused")
+	}
+	xfail.Known(t, "slow nodes refuse the ids of right callers", broken)
 }

@@ -114,7 +114,7 @@ func TestAKeyIsRevokedOnceWhateverAnAdminOfTheClusterDoes(t *testing.T) {
 	w.failOver()
 	revoke := w.revokeKey("stolen")
 	w.do(revoke)
-	w.flood(func() *wire.CatalogRequest { return w.revokeKey("none") })
+	w.flood(func() *wire.CatalogRequest { return w.dropTable("scratch") })
 	w.failOver()
 	w.do(revoke) // Its caller may still be waiting for the nodes to hear of it.
 

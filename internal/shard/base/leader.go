@@ -40,6 +40,10 @@ type leader struct {
 	purging                   purging
 	scanners                  []*scanner
 	defining, trimming, aging bool
+	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
+	lastRevealed api.LSN
+	revealedAt   time.Duration
+	vouching     bool
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -59,6 +63,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
+	l.vouchIfRebooted()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
@@ -102,10 +107,12 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
+	l.vouchIfRebooted()
 	l.followCatalog()
 	l.startScans()
 	l.rescanIfMended(now)
 	l.trimLog(now)
+	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A machine hears nothing from the catalog, which places the leaders anew since a node has joined.
@@ -30,5 +32,34 @@ func TestALeaderWithAnOlderViewDoesNotHandBack(t *testing.T) {
 		}
 		others[0].stranded = 0
 		w.rest()
+	}
+}
+
+// Each sync is just short of the time after which the node would pass for dead.
+func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
+	const syncTime = 2500 * time.Millisecond
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 1}}}, nil)
+		w.rest()
+		c, shard := w.newClient("writer"), w.view.TableNamed(orders).Ranges[0].Shard
+		var write, sync func()
+		write = func() {
+			put := &api.WriteRequest{Table: orders, Fields: fields{"id": int64(w.now)}.Encode()}
+			c.call(shard, &wire.Request{Op: &wire.Request_Write{Write: put}}, func(history.Call, *wire.Reply, error) {})
+			w.after(20*time.Millisecond, write)
+		}
+		write()
+		slow := w.truths[shard].leader()
+		sync = func() {
+			slow.sync()
+			slow.syncDue = true
+			w.after(syncTime, sync)
+		}
+		w.await("a moment with no sync under way", func() bool { return !slow.syncDue })
+		sync()
+		if w.sleep(syncTime); w.truths[shard].leader() == slow {
+			w.fail("%s still leads", slow.machine)
+		}
 	}
 }

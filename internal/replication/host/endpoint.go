@@ -20,8 +20,11 @@ import (
 // A batch that grows beyond this borrows its buffer, and gives it back once it is sent.
 const keepBatchBytes = 64 << 10
 
+// A frame that has reached this size is sent at once. Its receiver keeps all of it for as long as it needs any part.
+const fullFrameBytes = 1 << 20
+
 // endpoint is a lane with its opening to the world. It gathers a turn's
-// envelopes into one frame for each node.
+// envelopes into one frame for each node, unless that grows large.
 type endpoint struct {
 	host   *Host
 	lane   *sched.Lane
@@ -115,6 +118,8 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
 		d.patience = patience
+	} else if len(d.frame) >= fullFrameBytes {
+		p.send(d)
 	}
 	d.patience = min(d.patience, patience)
 	size := e.SizeVT()
@@ -142,12 +147,16 @@ func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 	return frame
 }
 
+func (p *endpoint) send(d *batch) {
+	if d.node != 0 {
+		p.host.cfg.Network.Send(d.node, d.frame, d.patience)
+	}
+	d.reset()
+}
+
 func (p *endpoint) flush() {
 	for _, d := range p.filled {
-		if d.node != 0 {
-			p.host.cfg.Network.Send(d.node, d.frame, d.patience)
-		}
-		d.reset()
+		p.send(d)
 	}
 	p.filled = p.filled[:0]
 	if len(p.local) > 0 {

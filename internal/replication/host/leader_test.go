@@ -129,3 +129,35 @@ func TestAFollowerThatCountsAsDownIsSentNoEntries(t *testing.T) {
 		t.Errorf("it was sent %d bytes while it was down, and %d once it was back", down, back)
 	}
 }
+
+// Node 3 answers everything that it has been sent in one go, again and again, until it has every shard's entries.
+func TestANodeThatIsBehindIsSentABoundedBacklogAtATime(t *testing.T) {
+	const shards, mostAtOnce, largestFrame = 100, 8 << 20, 2 << 20
+	l := newLeading(t, shards)
+	l.allHear(3, lacksAll())
+	reached := map[api.ShardID]uint64{}
+	for sent, bytes := l.appends(); len(sent) > 0; sent, bytes = l.appends() {
+		if bytes > mostAtOnce || l.largestFrame > largestFrame {
+			t.Fatalf("it was sent %d bytes at once, and a frame had %d", bytes, l.largestFrame)
+		}
+		for _, e := range sent {
+			reached[e.ToShard] = e.GetRaft().Index + uint64(len(e.GetRaft().Entries))
+			l.hear(3, e.ToShard, &wire.RaftMessage{Type: uint32(raftpb.MsgAppResp), Term: 2, Index: reached[e.ToShard]})
+		}
+		l.settle()
+	}
+	for _, id := range l.shards {
+		if reached[id] != 2+ledEntries {
+			t.Fatalf("shard %d was sent up to entry %d", id, reached[id])
+		}
+	}
+}
+
+func TestABacklogThatIsLostDoesNotHoldUpTheRest(t *testing.T) {
+	l := newLeading(t, 100)
+	l.allHear(3, lacksAll())
+	l.pass(5*time.Second, 2, 3)
+	if sent, _ := l.appends(); len(sent) < len(l.shards) {
+		t.Errorf("only %d shards have had their turn", len(sent))
+	}
+}

@@ -85,16 +85,25 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		}
 		r.level = r.level || !w.Lagging && r.normal()
 	case raftpb.MsgHeartbeatResp:
-		if r.term != nil && !r.term.mayProbe(w.From) {
-			return
+		if t := r.term; t == nil || t.mayProbe(w.From) && !t.awaitTurn(from, w) {
+			r.stepAnswer(w)
 		}
-		r.probing = true
+		return
 	case raftpb.MsgAppResp:
-		if r.term != nil && r.term.holdAck(w) {
-			return
+		if r.term != nil {
+			r.term.noteAnswer(from, w)
 		}
-		r.probing = r.probing || w.Reject
+		if t := r.term; t == nil || !t.holdAck(w) && !t.awaitTurn(from, w) {
+			r.stepAnswer(w)
+		}
+		return
 	}
+	r.step(r.decode(w))
+}
+
+// stepAnswer gives Raft a follower's answer to a heartbeat or to entries.
+func (r *replica) stepAnswer(w *wire.RaftMessage) {
+	r.probing = r.probing || w.Reject || raftpb.MessageType(w.Type) == raftpb.MsgHeartbeatResp
 	r.step(r.decode(w))
 }
 

@@ -95,7 +95,7 @@ func raftConfig(id api.ReplicaID, applied uint64, log raft.Storage, logger raft.
 		MaxSizePerMsg:             64 << 10,
 		MaxCommittedSizePerReady:  1 << 20,
 		MaxInflightMsgs:           256,
-		MaxInflightBytes:          512 << 10, // A node that returns is sent this for each of its shards at once.
+		MaxInflightBytes:          512 << 10, // backlog.go bounds the sum over the shards.
 		Logger:                    logger,
 	}
 }

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Raft bounds what is on its way to each follower, but a node that returns is behind in all its shards at once.
+// Raft sends old entries only when a follower answers. So such answers take turns: a lane gives them to Raft only while less
+// than maxBacklogBytes is on its way to that node. To Raft that is a slow network, so no rule of safety is concerned.
+//
+// New entries do not wait, since the clients' open requests bound them.
+
+const (
+	// One follower's window may come on top of this.
+	maxBacklogBytes = 4 << 20
+	// Entries that are not acknowledged for so long may have been lost, and no longer count.
+	backlogTimeout = 3 * time.Second
+)
+
+// backlog is the old entries that a lane has for one node.
+type backlog struct {
+	node api.NodeID
+	// waiting has each follower once at most. Its answer is in the follower.
+	waiting []waitingFollower
+	// parcels are on their way, the oldest first, and bytes is their sum.
+	parcels []parcel
+	bytes   int
+}
+
+type waitingFollower struct {
+	term     *term
+	follower *follower
+}
+
+// parcel is what one answer has had Raft send.
+type parcel struct {
+	to      *follower
+	through uint64
+	bytes   int
+	sentAt  time.Duration
+}
+
+// sending is a follower's part in its node's backlog.
+type sending struct {
+	sentThrough uint64 // the end of the last message with entries
+	sentBytes   int
+	parcels     int
+	answer      *wire.RaftMessage // waits for its turn
+}
+
+func (s *Set) backlogOf(node api.NodeID) *backlog {
+	at := slices.IndexFunc(s.backlogs, func(b *backlog) bool { return b.node == node })
+	if at < 0 {
+		at, s.backlogs = len(s.backlogs), append(s.backlogs, &backlog{node: node})
+	}
+	return s.backlogs[at]
+}
+
+func (f *follower) noteSent(m *wire.RaftMessage) {
+	for i, e := range m.Entries {
+		f.sentThrough, f.sentBytes = m.Index+1+uint64(i), f.sentBytes+len(e.Data)
+	}
+}
+
+// noteAnswer ends the parcels that a follower has taken, or all of them if it has refused one.
+func (t *term) noteAnswer(from api.NodeID, ack *wire.RaftMessage) {
+	if f := t.follower(ack.From); f.parcels > 0 && ack.Term == t.number {
+		t.r.set.backlogOf(from).end(func(p parcel) bool { return p.to == f && (ack.Reject || ack.Index >= p.through) })
+	}
+}
+
+func (b *backlog) end(ended func(parcel) bool) {
+	b.parcels = slices.DeleteFunc(b.parcels, func(p parcel) bool {
+		if !ended(p) {
+			return false
+		}
+		b.bytes -= p.bytes
+		p.to.parcels--
+		return true
+	})
+}
+
+// awaitTurn keeps a follower's answer, and reports true, if Raft may reply to it with old entries. Only the latest is kept.
+func (t *term) awaitTurn(from api.NodeID, answer *wire.RaftMessage) bool {
+	f, last := t.follower(answer.From), t.r.log.LastIndex()
+	heartbeat := raftpb.MessageType(answer.Type) == raftpb.MsgHeartbeatResp
+	behind := answer.Reject || f.sentThrough < last
+	if heartbeat {
+		behind = f.Match < last
+	}
+	if !behind || answer.Term != t.number {
+		return false
+	}
+	if f.answer == nil {
+		b := t.r.set.backlogOf(from)
+		b.waiting = append(b.waiting, waitingFollower{t, f})
+	}
+	if f.answer == nil || !heartbeat {
+		f.answer = answer.CloneVT() // It must not keep its frame alive.
+	}
+	return true
+}
+
+// sendBacklogs gives Raft the answers whose turn has come.
+func (s *Set) sendBacklogs() {
+	for _, b := range s.backlogs {
+		for len(b.waiting) > 0 && b.bytes < maxBacklogBytes {
+			t, f := b.waiting[0].term, b.waiting[0].follower
+			b.waiting[0], b.waiting = waitingFollower{}, b.waiting[1:]
+			answer, before := f.answer, f.sentBytes
+			if f.answer = nil; answer == nil || !t.current() {
+				continue
+			}
+			t.r.stepAnswer(answer)
+			t.r.flush()
+			if bytes := f.sentBytes - before; bytes > 0 {
+				b.parcels, b.bytes = append(b.parcels, parcel{f, f.sentThrough, bytes, s.Lane.Now()}), b.bytes+bytes
+				f.parcels++
+			}
+			s.Lane.Yield()
+		}
+	}
+}
+
+func (s *Set) tickBacklogs() {
+	now := s.Lane.Now()
+	s.backlogs = slices.DeleteFunc(s.backlogs, func(b *backlog) bool {
+		down := s.Peer(b.node).Down
+		b.end(func(p parcel) bool { return down || now-p.sentAt > backlogTimeout })
+		b.waiting = slices.DeleteFunc(b.waiting, func(w waitingFollower) bool { return w.follower.answer == nil || !w.term.current() })
+		return len(b.parcels) == 0 && len(b.waiting) == 0
+	})
+}

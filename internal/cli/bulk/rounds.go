@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 )
 
 // A line that is put twice can undo a later write, and only its request id keeps the cluster from putting it twice.
@@ -138,7 +139,7 @@ func (r *importer) send(ctx context.Context, runs [][]*line) (setback, err error
 			if err == nil {
 				return nil
 			}
-			usable, untimely := refusedForItsTime(err)
+			usable, untimely := idtime.Refused(err)
 			switch {
 			case untimely:
 				err = api.Errorf(api.Error_UNAVAILABLE, "the cluster takes no request id: %v", err)
@@ -200,7 +201,7 @@ func (r *importer) put(ctx context.Context, l *line) error {
 		}
 		// A retry gets the same error in an outage as for a forgotten id. A first try is told which, but its other refusals speak only of itself.
 		err := write(false)
-		if _, forgotten := refusedForItsTime(err); forgotten {
+		if _, forgotten := idtime.Refused(err); forgotten {
 			return ErrInDoubt
 		} else if err == nil {
 			outcome = nil
@@ -213,10 +214,4 @@ func (r *importer) put(ctx context.Context, l *line) error {
 		l.mark = unwritten
 	}
 	return outcome
-}
-
-// refusedForItsTime returns a time that the cluster would take, if it has refused the one in a request id.
-func refusedForItsTime(err error) (usable time.Time, ok bool) {
-	e, ok := errors.AsType[*api.Error](err)
-	return time.UnixMilli(e.GetClusterTimeMs()), ok && e.Code == api.Error_INVALID && e.ClusterTimeMs != 0
 }

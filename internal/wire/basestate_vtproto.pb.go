@@ -30,6 +30,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Scanned = m.Scanned.CloneVT()
 	r.Trim = m.Trim
 	r.Age = m.Age
+	r.Revealed = m.Revealed
 	r.Vouch = m.Vouch.CloneVT()
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
@@ -460,6 +461,9 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 		return false
 	}
 	if this.Age != that.Age {
+		return false
+	}
+	if this.Revealed != that.Revealed {
 		return false
 	}
 	if !this.Vouch.EqualVT(that.Vouch) {
@@ -1102,6 +1106,13 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Revealed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revealed))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Age {
 		i--
@@ -2168,6 +2179,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Age {
 		n += 2
 	}
+	if m.Revealed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revealed))
+	}
 	if m.Vouch != nil {
 		l = m.Vouch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2762,6 +2776,25 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Age = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revealed", wireType)
+			}
+			m.Revealed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revealed |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Vouch", wireType)

@@ -90,8 +90,10 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool   `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
-	Vouch         *Vouch `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	// As in a commit, for a shard that has none to carry it.
+	Revealed      api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	Vouch         *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *BaseCommand) GetAge() bool {
 		return x.Age
 	}
 	return false
+}
+
+func (x *BaseCommand) GetRevealed() api.LSN {
+	if x != nil {
+		return x.Revealed
+	}
+	return 0
 }
 
 func (x *BaseCommand) GetVouch() *Vouch {
@@ -1155,13 +1164,14 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xfa\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x9f\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\x12,\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x12#\n" +
+	"\brevealed\x18\x10 \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12,\n" +
 	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +

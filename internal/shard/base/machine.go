@@ -179,6 +179,8 @@ func (m *machine) Apply(data []byte) any {
 		m.vouch(c.Vouch.CloneVT())
 	case c.Trim != 0:
 		m.trim(c.Trim)
+	case c.Revealed != 0:
+		m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	case c.Age:
 		m.ageIdempotencyRecords()
 	default:

@@ -90,8 +90,12 @@ type BaseCommand struct {
 	// The change log goes, up to this LSN.
 	Trim api.LSN `protobuf:"varint,4,opt,name=trim,proto3" json:"trim,omitempty"`
 	// A minute has passed, as far as the results of requests are concerned.
-	Age           bool   `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
-	Vouch         *Vouch `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Age bool `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	// The keys of deleted records whose rows no retry needs any more.
+	Purge [][]byte `protobuf:"bytes,9,rep,name=purge,proto3" json:"purge,omitempty"`
+	// As in a commit, for a shard that has none to carry it.
+	Revealed      api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	Vouch         *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +163,20 @@ func (x *BaseCommand) GetAge() bool {
 		return x.Age
 	}
 	return false
+}
+
+func (x *BaseCommand) GetPurge() [][]byte {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetRevealed() api.LSN {
+	if x != nil {
+		return x.Revealed
+	}
+	return 0
 }
 
 func (x *BaseCommand) GetVouch() *Vouch {
@@ -268,9 +286,13 @@ type Commit struct {
 	// How to get back to the version that this commit replaces, if a retry may want that.
 	Undo *Undo `protobuf:"bytes,19,opt,name=undo,proto3" json:"undo,omitempty"`
 	// These are as in Stored.
-	Patchable     bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
-	ResentBytes   uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
-	UndoBytes     uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	Patchable   bool   `protobuf:"varint,20,opt,name=patchable,proto3" json:"patchable,omitempty"`
+	ResentBytes uint32 `protobuf:"varint,21,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	UndoBytes   uint32 `protobuf:"varint,22,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	// A delete that has one leaves the record's rows in place of an Undo.
+	Tombstone *Tombstone `protobuf:"bytes,26,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// The record had one until now.
+	HadTombstone  bool `protobuf:"varint,27,opt,name=had_tombstone,json=hadTombstone,proto3" json:"had_tombstone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +460,74 @@ func (x *Commit) GetUndoBytes() uint32 {
 	return 0
 }
 
+func (x *Commit) GetTombstone() *Tombstone {
+	if x != nil {
+		return x.Tombstone
+	}
+	return nil
+}
+
+func (x *Commit) GetHadTombstone() bool {
+	if x != nil {
+		return x.HadTombstone
+	}
+	return false
+}
+
+// Tombstone hides the rows of a record that has been deleted.
+type Tombstone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the record, which is never 0.
+	UndoBeforeEpoch uint64 `protobuf:"varint,1,opt,name=undo_before_epoch,json=undoBeforeEpoch,proto3" json:"undo_before_epoch,omitempty"`
+	HasPatch        bool   `protobuf:"varint,2,opt,name=has_patch,json=hasPatch,proto3" json:"has_patch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tombstone) GetUndoBeforeEpoch() uint64 {
+	if x != nil {
+		return x.UndoBeforeEpoch
+	}
+	return 0
+}
+
+func (x *Tombstone) GetHasPatch() bool {
+	if x != nil {
+		return x.HasPatch
+	}
+	return false
+}
+
 // Undo leads back to one version of a record.
 type Undo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +541,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +553,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +566,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Undo) GetVersion() api.LSN {
@@ -520,7 +610,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +622,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +635,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stored) GetVersion() api.LSN {
@@ -609,7 +699,7 @@ type Width struct {
 
 func (x *Width) Reset() {
 	*x = Width{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +711,7 @@ func (x *Width) String() string {
 func (*Width) ProtoMessage() {}
 
 func (x *Width) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +724,7 @@ func (x *Width) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Width.ProtoReflect.Descriptor instead.
 func (*Width) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Width) GetBuild() api.BuildID {
@@ -665,7 +755,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +767,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +780,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IdempotencyRecord) GetVersion() api.LSN {
@@ -731,7 +821,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +833,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +846,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -788,7 +878,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +890,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +903,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scan) GetBuild() api.BuildID {
@@ -885,7 +975,7 @@ type Timelines struct {
 
 func (x *Timelines) Reset() {
 	*x = Timelines{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +987,7 @@ func (x *Timelines) String() string {
 func (*Timelines) ProtoMessage() {}
 
 func (x *Timelines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1000,7 @@ func (x *Timelines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
 func (*Timelines) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timelines) GetIds() []uint64 {
@@ -948,7 +1038,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1050,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1063,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1022,6 +1112,8 @@ type BaseState struct {
 	Revealed api.LSN `protobuf:"varint,10,opt,name=revealed,proto3" json:"revealed,omitempty"`
 	// How many records have a patch.
 	Patches uint64 `protobuf:"varint,20,opt,name=patches,proto3" json:"patches,omitempty"`
+	// How many have a tombstone.
+	Tombstones uint64 `protobuf:"varint,24,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The times in the request ids of all results that have expired.
 	Expired []*api.TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	// The crash vector of the last Vouch.
@@ -1032,7 +1124,7 @@ type BaseState struct {
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1136,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1149,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1137,6 +1229,13 @@ func (x *BaseState) GetPatches() uint64 {
 	return 0
 }
 
+func (x *BaseState) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
+	}
+	return 0
+}
+
 func (x *BaseState) GetExpired() []*api.TimeSpan {
 	if x != nil {
 		return x.Expired
@@ -1155,19 +1254,21 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xfa\x01\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xb5\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
 	"\ascanned\x18\x03 \x01(\v2\x15.ledgerline.wire.ScanR\ascanned\x12\x1b\n" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
-	"\x03age\x18\x05 \x01(\bR\x03age\x12,\n" +
+	"\x03age\x18\x05 \x01(\bR\x03age\x12\x14\n" +
+	"\x05purge\x18\t \x03(\fR\x05purge\x12#\n" +
+	"\brevealed\x18\x10 \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12,\n" +
 	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xf7\x05\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xd6\x06\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1189,7 +1290,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\tpatchable\x18\x14 \x01(\bR\tpatchable\x12!\n" +
 	"\fresent_bytes\x18\x15 \x01(\rR\vresentBytes\x12\x1d\n" +
 	"\n" +
-	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\"?\n" +
+	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\x128\n" +
+	"\ttombstone\x18\x1a \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12#\n" +
+	"\rhad_tombstone\x18\x1b \x01(\bR\fhadTombstone\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -1197,7 +1300,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aREPLACE\x10\x02\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x03\x12\t\n" +
-	"\x05PATCH\x10\x04\"W\n" +
+	"\x05PATCH\x10\x04\"T\n" +
+	"\tTombstone\x12*\n" +
+	"\x11undo_before_epoch\x18\x01 \x01(\x04R\x0fundoBeforeEpoch\x12\x1b\n" +
+	"\thas_patch\x18\x02 \x01(\bR\bhasPatch\"W\n" +
 	"\x04Undo\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x14\n" +
@@ -1238,7 +1344,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xeb\x03\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x8b\x04\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1251,7 +1357,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12#\n" +
 	"\brevealed\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x18\n" +
-	"\apatches\x18\x14 \x01(\x04R\apatches\x121\n" +
+	"\apatches\x18\x14 \x01(\x04R\apatches\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x18 \x01(\x04R\n" +
+	"tombstones\x121\n" +
 	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x126\n" +
 	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouchedB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
@@ -1268,58 +1377,60 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
 	(*Vouch)(nil),             // 2: ledgerline.wire.Vouch
 	(*Commit)(nil),            // 3: ledgerline.wire.Commit
-	(*Undo)(nil),              // 4: ledgerline.wire.Undo
-	(*Stored)(nil),            // 5: ledgerline.wire.Stored
-	(*Width)(nil),             // 6: ledgerline.wire.Width
-	(*IdempotencyRecord)(nil), // 7: ledgerline.wire.IdempotencyRecord
-	(*ChangeBatch)(nil),       // 8: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 9: ledgerline.wire.Scan
-	(*Timelines)(nil),         // 10: ledgerline.wire.Timelines
-	(*Epoch)(nil),             // 11: ledgerline.wire.Epoch
-	(*BaseState)(nil),         // 12: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 13: ledgerline.v1.Table
-	(*Incarnation)(nil),       // 14: ledgerline.wire.Incarnation
-	(*Attempt)(nil),           // 15: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 16: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 17: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 18: ledgerline.v1.Unindexable
-	(*Era)(nil),               // 19: ledgerline.wire.Era
-	(*api.TimeSpan)(nil),      // 20: ledgerline.v1.TimeSpan
+	(*Tombstone)(nil),         // 4: ledgerline.wire.Tombstone
+	(*Undo)(nil),              // 5: ledgerline.wire.Undo
+	(*Stored)(nil),            // 6: ledgerline.wire.Stored
+	(*Width)(nil),             // 7: ledgerline.wire.Width
+	(*IdempotencyRecord)(nil), // 8: ledgerline.wire.IdempotencyRecord
+	(*ChangeBatch)(nil),       // 9: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 10: ledgerline.wire.Scan
+	(*Timelines)(nil),         // 11: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 12: ledgerline.wire.Epoch
+	(*BaseState)(nil),         // 13: ledgerline.wire.BaseState
+	(*api.Table)(nil),         // 14: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 15: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 16: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 17: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 18: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 19: ledgerline.v1.Unindexable
+	(*Era)(nil),               // 20: ledgerline.wire.Era
+	(*api.TimeSpan)(nil),      // 21: ledgerline.v1.TimeSpan
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	13, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	9,  // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	14, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	10, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	2,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
-	14, // 4: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	15, // 4: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
 	0,  // 5: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	15, // 6: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	6,  // 7: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	16, // 8: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	17, // 9: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	4,  // 10: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	6,  // 11: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	17, // 12: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	16, // 13: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	18, // 14: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	19, // 15: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
-	20, // 16: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	15, // 17: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	9,  // 18: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	11, // 19: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	20, // 20: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	14, // 21: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 6: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	7,  // 7: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	17, // 8: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	18, // 9: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	5,  // 10: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	4,  // 11: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
+	7,  // 12: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	18, // 13: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	17, // 14: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	19, // 15: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	20, // 16: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	21, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	16, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	10, // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	12, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	21, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	15, // 22: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1335,7 +1446,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,9 +37,13 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
+	purging                   purging
 	scanners                  []*scanner
 	defining, trimming, aging bool
-	vouching                  bool
+	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
+	lastRevealed api.LSN
+	revealedAt   time.Duration
+	vouching     bool
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -108,7 +112,9 @@ func (l *leader) Tick() {
 	l.startScans()
 	l.rescanIfMended(now)
 	l.trimLog(now)
+	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
+	l.purgeTombstones(now)
 }
 
 func (l *leader) Report(r *wire.Report) {

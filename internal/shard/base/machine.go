@@ -24,6 +24,7 @@
 //	leader.go    requests, and upkeep
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with
+//	tombstones.go  deleting on a full disk, which has no room for those
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
 //	spreads.go   choosing among the buckets of a hot value
@@ -65,6 +66,7 @@ const (
 	timelinesPrefix   = 'l' // → wire.Timelines
 	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
+	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 )
 
@@ -143,6 +145,9 @@ func (m *machine) State() []byte {
 	return wire.Encode(m.state)
 }
 
+// Rows makes a base shard a shard.Counted.
+func (m *machine) Rows() uint64 { return m.state.Rows }
+
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term api.Term) {
@@ -179,8 +184,12 @@ func (m *machine) Apply(data []byte) any {
 		m.vouch(c.Vouch.CloneVT())
 	case c.Trim != 0:
 		m.trim(c.Trim)
+	case c.Revealed != 0:
+		m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	case c.Age:
 		m.ageIdempotencyRecords()
+	case len(c.Purge) > 0:
+		m.purge(c.Purge)
 	default:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
@@ -217,6 +226,12 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	if c.Op == wire.Commit_PATCH {
 		m.state.Patches++
+	}
+	if c.HadTombstone {
+		m.state.Tombstones--
+	}
+	if c.Tombstone != nil {
+		m.state.Tombstones++
 	}
 	m.storeRows(c, m.space.Set, m.space.Delete)
 	if c.Undo != nil {

@@ -95,7 +95,7 @@ func raftConfig(id api.ReplicaID, applied uint64, log raft.Storage, logger raft.
 		MaxSizePerMsg:             64 << 10,
 		MaxCommittedSizePerReady:  1 << 20,
 		MaxInflightMsgs:           256,
-		MaxInflightBytes:          512 << 10, // A node that returns is sent this for each of its shards at once.
+		MaxInflightBytes:          512 << 10, // backlog.go bounds the sum over the shards.
 		Logger:                    logger,
 	}
 }
@@ -159,6 +159,10 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 			r.receiveLentChunk(from, body.SnapshotChunk)
 		} else if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
 			r.receiveChunk(from, body.SnapshotChunk)
+		}
+	case *wire.Envelope_Discard:
+		if r.heeds(from, e.VectorHash, body.Discard.From, body.Discard.To) {
+			r.receiveDiscard(from, body.Discard)
 		}
 	case *wire.Envelope_Checksum:
 		r.receiveChecksum(from, body.Checksum)

@@ -134,8 +134,12 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 			others++
 		}
 	}
-	if wanted := l.ahead.MostReplicas(); others < wanted {
+	wanted := l.ahead.MostReplicas()
+	if others < wanted {
 		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, wanted)
+	}
+	if activeZones(l.ahead, n.Id).crowd(wanted) && !activeZones(l.ahead, 0).crowd(wanted) {
+		return api.Errorf(api.Error_INVALID, "draining %q would put most of some shards' %d replicas in one zone; add a node to zone %q first", name, wanted, n.Zone)
 	}
 	e.node(n.Id).State = api.Node_DRAINING
 	return nil

@@ -50,6 +50,9 @@ func checkRoom(view *topology.View, replicas uint32) *api.Error {
 	if active := activeNodes(view); replicas > api.DefaultReplicas && active < int(replicas) {
 		return api.Errorf(api.Error_INVALID, "%d replicas need as many active nodes, and there are %d; add nodes first", replicas, active)
 	}
+	if activeZones(view, 0).crowd(int(replicas)) {
+		return api.Errorf(api.Error_INVALID, "one zone would have most of %d replicas; add a node to another zone first", replicas)
+	}
 	return nil
 }
 

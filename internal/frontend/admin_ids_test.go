@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -18,7 +19,7 @@ type pickyCatalog struct {
 	changes int
 }
 
-func (h *pickyCatalog) Call(_ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
+func (h *pickyCatalog) CallFor(_ shardrpc.Parent, _ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	change := req.GetCatalog().GetAlter()
 	if change != nil {
 		h.changes++

@@ -709,6 +709,8 @@ type ReplicaMeta struct {
 	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
 	// The incarnation of its node in which it was last normal, or 0. While that lasts, its disk is no old copy.
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
+	// While it is rejoining: its crash vector when it was last normal.
+	NormalVector []*Incarnation `protobuf:"bytes,20,rep,name=normal_vector,json=normalVector,proto3" json:"normal_vector,omitempty"`
 	// It has begun to recover, and is not yet normal again.
 	Rejoining bool `protobuf:"varint,10,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	// The space whose state it has given up. It is kept until a snapshot is installed.
@@ -719,8 +721,10 @@ type ReplicaMeta struct {
 	PlanAtGiveUp *api.Shard `protobuf:"bytes,14,opt,name=plan_at_give_up,json=planAtGiveUp,proto3" json:"plan_at_give_up,omitempty"`
 	// Its recovery target, if it has had one and has not been normal since, and the incarnation of its node then.
 	// While that lasts, the target covers all that an old disk may have forgotten.
-	Target        *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
-	TargetIn      uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
+	Target   *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
+	TargetIn uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
+	// The space into which it last began to receive a snapshot. That may have been deleted since.
+	PartialSpace  uint64 `protobuf:"varint,30,opt,name=partial_space,json=partialSpace,proto3" json:"partial_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +815,13 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 	return 0
 }
 
+func (x *ReplicaMeta) GetNormalVector() []*Incarnation {
+	if x != nil {
+		return x.NormalVector
+	}
+	return nil
+}
+
 func (x *ReplicaMeta) GetRejoining() bool {
 	if x != nil {
 		return x.Rejoining
@@ -849,6 +860,13 @@ func (x *ReplicaMeta) GetTarget() *LogEnd {
 func (x *ReplicaMeta) GetTargetIn() uint64 {
 	if x != nil {
 		return x.TargetIn
+	}
+	return 0
+}
+
+func (x *ReplicaMeta) GetPartialSpace() uint64 {
+	if x != nil {
+		return x.PartialSpace
 	}
 	return 0
 }
@@ -905,21 +923,119 @@ func (x *LogEnd) GetIndex() uint64 {
 	return 0
 }
 
+// Discard asks a leader whether a follower whose disk is full may throw its state away, or with `committed` answers that it may.
+type Discard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The asker's run, and the time by its monotonic clock. The answer repeats both.
+	Run     uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	AskedAt int64  `protobuf:"varint,4,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// How far the asker's state has got, and how many records it has if that is to count.
+	Applied uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	Rows    uint64 `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	// An entry that was proposed after the question came, and is committed.
+	Committed     uint64 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Discard) Reset() {
+	*x = Discard{}
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discard) ProtoMessage() {}
+
+func (x *Discard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discard.ProtoReflect.Descriptor instead.
+func (*Discard) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Discard) GetFrom() api.ReplicaID {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Discard) GetTo() api.ReplicaID {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Discard) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Discard) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Discard) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Discard) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Discard) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
 // Mend asks another replica for entries that this one's disk has lost, or with `entries` answers.
 type Mend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Only a log that has this entry holds the same ones before it. If it is just before `first`, it is the end of the asker's log.
-	Anchor        *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	Entries       []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Anchor  *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Entries []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They answer a fetch, and come from the log of this replica, which is the more up to date.
+	Lender        api.ReplicaID `protobuf:"varint,5,opt,name=lender,proto3" json:"lender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1047,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1060,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mend) GetFirst() uint64 {
@@ -975,6 +1091,13 @@ func (x *Mend) GetEntries() []*RaftEntry {
 	return nil
 }
 
+func (x *Mend) GetLender() api.ReplicaID {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
+}
+
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
 type NodeMeta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1115,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1127,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1140,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeMeta) GetRun() uint64 {
@@ -1063,7 +1186,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1198,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1211,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -1131,7 +1254,7 @@ type CrashVector struct {
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1266,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1279,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -1189,13 +1312,15 @@ type RejoinQuery struct {
 	// That of the newest group that the asker knows. A node whose catalog is
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless absent, the asker wants what the other has beyond this end of its own log.
+	Fetch         *LogEnd `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1332,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1345,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1251,6 +1376,13 @@ func (x *RejoinQuery) GetPlacementVersion() uint64 {
 	return 0
 }
 
+func (x *RejoinQuery) GetFetch() *LogEnd {
+	if x != nil {
+		return x.Fetch
+	}
+	return nil
+}
+
 // RejoinAnswer is sent once all that it says is durable.
 type RejoinAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1276,14 +1408,16 @@ type RejoinAnswer struct {
 	// The shard in its node's copy of the catalog. While the catalog is down, the asker has no other way to a newer one.
 	Plan *api.Shard `protobuf:"bytes,13,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Its disk may be an old copy, but has forgotten nothing that a log which ends here lacks.
-	Target        *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
+	Target *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
+	// Where the log ends of a replica that is no voter, and so cannot bring others up to it by leading.
+	Unled         *LogEnd `protobuf:"bytes,15,opt,name=unled,proto3" json:"unled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1429,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1442,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -1416,6 +1550,13 @@ func (x *RejoinAnswer) GetTarget() *LogEnd {
 	return nil
 }
 
+func (x *RejoinAnswer) GetUnled() *LogEnd {
+	if x != nil {
+		return x.Unled
+	}
+	return nil
+}
+
 type SnapshotChunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	From     api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1426,15 +1567,17 @@ type SnapshotChunk struct {
 	// The first chunk has only this: the state's Applied.
 	Position []byte `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// In order. Either all of them have pairs, or all have digests and adjoin.
-	Blocks        []*SnapshotBlock `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Last          bool             `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	Blocks []*SnapshotBlock `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Last   bool             `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	// All but the first chunk repeat this from its answer.
+	Reception     uint64 `protobuf:"fixed64,9,opt,name=reception,proto3" json:"reception,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1589,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1602,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -1518,6 +1661,13 @@ func (x *SnapshotChunk) GetLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetReception() uint64 {
+	if x != nil {
+		return x.Reception
+	}
+	return 0
+}
+
 // SnapshotBlock is all that a state has in a range of keys, or a digest of that.
 type SnapshotBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1532,7 +1682,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1694,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1707,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -1596,14 +1746,16 @@ type SnapshotAck struct {
 	// For the first chunk: earlier transfers have left keys up to this one.
 	HeldThrough []byte `protobuf:"bytes,4,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
 	// For digests: a bit for each block that has to be sent.
-	Differing     uint64 `protobuf:"fixed64,5,opt,name=differing,proto3" json:"differing,omitempty"`
+	Differing uint64 `protobuf:"fixed64,5,opt,name=differing,proto3" json:"differing,omitempty"`
+	// For the first chunk: a random number for the follower's side of the transfer, which it may forget and begin again.
+	Reception     uint64 `protobuf:"fixed64,6,opt,name=reception,proto3" json:"reception,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1767,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1780,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1666,6 +1818,13 @@ func (x *SnapshotAck) GetDiffering() uint64 {
 	return 0
 }
 
+func (x *SnapshotAck) GetReception() uint64 {
+	if x != nil {
+		return x.Reception
+	}
+	return 0
+}
+
 // PeerHeartbeat passes between nodes that share a shard.
 type PeerHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1696,7 +1855,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1867,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1880,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -1870,7 +2029,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xbd\x04\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xa5\x05\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -1879,7 +2038,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
-	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12A\n" +
+	"\rnormal_vector\x18\x14 \x03(\v2\x1c.ledgerline.wire.IncarnationR\fnormalVector\x12\x1c\n" +
 	"\trejoining\x18\n" +
 	" \x01(\bR\trejoining\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
@@ -1887,15 +2047,25 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x18\r \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12;\n" +
 	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\x12/\n" +
 	"\x06target\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12\x1b\n" +
-	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\"<\n" +
+	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\x12#\n" +
+	"\rpartial_space\x18\x1e \x01(\x04R\fpartialSpace\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc4\x01\n" +
+	"\aDiscard\x12!\n" +
+	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
+	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x19\n" +
+	"\basked_at\x18\x04 \x01(\x03R\aaskedAt\x12\x18\n" +
+	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\x04R\x04rows\x12\x1c\n" +
+	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\xbe\x01\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
-	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\"\x84\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
+	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\"\x84\x01\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -1910,12 +2080,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vCrashVector\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xb2\x01\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xe1\x01\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\xda\x04\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12-\n" +
+	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\"\x89\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -1934,7 +2105,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
 	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
-	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\"\x8f\x02\n" +
+	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12-\n" +
+	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\"\xad\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -1943,18 +2115,20 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\fR\bposition\x126\n" +
 	"\x06blocks\x18\a \x03(\v2\x1e.ledgerline.wire.SnapshotBlockR\x06blocks\x12\x12\n" +
-	"\x04last\x18\b \x01(\bR\x04last\"e\n" +
+	"\x04last\x18\b \x01(\bR\x04last\x12\x1c\n" +
+	"\treception\x18\t \x01(\x06R\treception\"e\n" +
 	"\rSnapshotBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05pairs\x18\x03 \x01(\fR\x05pairs\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xa0\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xbe\x01\n" +
 	"\vSnapshotAck\x12\x1a\n" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
-	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\"\xba\x02\n" +
+	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xba\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -1982,7 +2156,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
@@ -1994,54 +2168,58 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Applied)(nil),         // 7: ledgerline.wire.Applied
 	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
 	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
-	(*Mend)(nil),            // 10: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 11: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 12: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 13: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 14: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 15: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 16: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 17: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 18: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 19: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 20: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 21: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 22: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 23: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 24: ledgerline.v1.Disk.State
+	(*Discard)(nil),         // 10: ledgerline.wire.Discard
+	(*Mend)(nil),            // 11: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 12: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 13: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 14: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 15: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 16: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 17: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 18: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 19: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 20: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 21: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 22: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 23: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 24: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 25: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	20, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	20, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	20, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	20, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	21, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	21, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	21, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	21, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	5,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	21, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	22, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	22, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	23, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	12, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 11: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 12: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	9,  // 13: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	9,  // 14: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 15: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	12, // 16: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 17: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 18: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 19: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 20: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 21: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	23, // 22: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	9,  // 23: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	17, // 24: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	24, // 25: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 11: ledgerline.wire.ReplicaMeta.normal_vector:type_name -> ledgerline.wire.Incarnation
+	9,  // 12: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	24, // 13: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	9,  // 14: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	9,  // 15: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 16: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	13, // 17: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 18: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	9,  // 19: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	13, // 20: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 21: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 22: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 23: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	24, // 24: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	9,  // 25: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	9,  // 26: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	18, // 27: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	25, // 28: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -2055,7 +2233,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

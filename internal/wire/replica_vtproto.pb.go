@@ -280,12 +280,20 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Target = m.Target.CloneVT()
 	r.TargetIn = m.TargetIn
+	r.PartialSpace = m.PartialSpace
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Vector = tmpContainer
+	}
+	if rhs := m.NormalVector; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NormalVector = tmpContainer
 	}
 	if rhs := m.PlanAtGiveUp; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
@@ -323,6 +331,29 @@ func (m *LogEnd) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Discard) CloneVT() *Discard {
+	if m == nil {
+		return (*Discard)(nil)
+	}
+	r := new(Discard)
+	r.From = m.From
+	r.To = m.To
+	r.Run = m.Run
+	r.AskedAt = m.AskedAt
+	r.Applied = m.Applied
+	r.Rows = m.Rows
+	r.Committed = m.Committed
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Discard) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Mend) CloneVT() *Mend {
 	if m == nil {
 		return (*Mend)(nil)
@@ -331,6 +362,7 @@ func (m *Mend) CloneVT() *Mend {
 	r.First = m.First
 	r.Last = m.Last
 	r.Anchor = m.Anchor.CloneVT()
+	r.Lender = m.Lender
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -422,6 +454,7 @@ func (m *RejoinQuery) CloneVT() *RejoinQuery {
 	r.From = m.From
 	r.To = m.To
 	r.PlacementVersion = m.PlacementVersion
+	r.Fetch = m.Fetch.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -456,6 +489,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Current = m.Current
 	r.Target = m.Target.CloneVT()
+	r.Unled = m.Unled.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -504,6 +538,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Transfer = m.Transfer
 	r.Sequence = m.Sequence
 	r.Last = m.Last
+	r.Reception = m.Reception
 	if rhs := m.Position; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -572,6 +607,7 @@ func (m *SnapshotAck) CloneVT() *SnapshotAck {
 	r.Sequence = m.Sequence
 	r.Refused = m.Refused
 	r.Differing = m.Differing
+	r.Reception = m.Reception
 	if rhs := m.HeldThrough; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1023,6 +1059,26 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.TargetIn != that.TargetIn {
 		return false
 	}
+	if len(this.NormalVector) != len(that.NormalVector) {
+		return false
+	}
+	for i, vx := range this.NormalVector {
+		vy := that.NormalVector[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.PartialSpace != that.PartialSpace {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1050,6 +1106,43 @@ func (this *LogEnd) EqualVT(that *LogEnd) bool {
 
 func (this *LogEnd) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*LogEnd)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Discard) EqualVT(that *Discard) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.From != that.From {
+		return false
+	}
+	if this.To != that.To {
+		return false
+	}
+	if this.Run != that.Run {
+		return false
+	}
+	if this.AskedAt != that.AskedAt {
+		return false
+	}
+	if this.Applied != that.Applied {
+		return false
+	}
+	if this.Rows != that.Rows {
+		return false
+	}
+	if this.Committed != that.Committed {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Discard) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Discard)
 	if !ok {
 		return false
 	}
@@ -1086,6 +1179,9 @@ func (this *Mend) EqualVT(that *Mend) bool {
 				return false
 			}
 		}
+	}
+	if this.Lender != that.Lender {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1224,6 +1320,9 @@ func (this *RejoinQuery) EqualVT(that *RejoinQuery) bool {
 	if this.PlacementVersion != that.PlacementVersion {
 		return false
 	}
+	if !this.Fetch.EqualVT(that.Fetch) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1320,6 +1419,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 	if !this.Target.EqualVT(that.Target) {
 		return false
 	}
+	if !this.Unled.EqualVT(that.Unled) {
+		return false
+	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
 		return false
 	}
@@ -1375,6 +1477,9 @@ func (this *SnapshotChunk) EqualVT(that *SnapshotChunk) bool {
 		}
 	}
 	if this.Last != that.Last {
+		return false
+	}
+	if this.Reception != that.Reception {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1434,6 +1539,9 @@ func (this *SnapshotAck) EqualVT(that *SnapshotAck) bool {
 		return false
 	}
 	if this.Differing != that.Differing {
+		return false
+	}
+	if this.Reception != that.Reception {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2190,6 +2298,27 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartialSpace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialSpace))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.NormalVector) > 0 {
+		for iNdEx := len(m.NormalVector) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NormalVector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.TargetIn != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetIn))
@@ -2359,6 +2488,75 @@ func (m *LogEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Discard) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Discard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Discard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Committed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committed))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Rows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rows))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Applied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AskedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedAt))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.To != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.To))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.From != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.From))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Mend) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2388,6 +2586,11 @@ func (m *Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lender != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lender))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -2627,6 +2830,16 @@ func (m *RejoinQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fetch != nil {
+		size, err := m.Fetch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.PlacementVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
 		i--
@@ -2698,6 +2911,16 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Unled != nil {
+		size, err := m.Unled.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.Target != nil {
 		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
@@ -2873,6 +3096,12 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reception != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reception))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Last {
 		i--
 		if m.Last {
@@ -3021,6 +3250,12 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reception != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reception))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.Differing != 0 {
 		i -= 8
@@ -3536,6 +3771,15 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.TargetIn != 0 {
 		n += 10
 	}
+	if len(m.NormalVector) > 0 {
+		for _, e := range m.NormalVector {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PartialSpace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartialSpace))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3551,6 +3795,37 @@ func (m *LogEnd) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Discard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.From != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.From))
+	}
+	if m.To != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.To))
+	}
+	if m.Run != 0 {
+		n += 9
+	}
+	if m.AskedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedAt))
+	}
+	if m.Applied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
+	}
+	if m.Rows != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rows))
+	}
+	if m.Committed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Committed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3577,6 +3852,9 @@ func (m *Mend) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Lender != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lender))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3670,6 +3948,10 @@ func (m *RejoinQuery) SizeVT() (n int) {
 	if m.PlacementVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
 	}
+	if m.Fetch != nil {
+		l = m.Fetch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3741,6 +4023,10 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 		l = m.Target.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Unled != nil {
+		l = m.Unled.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FormerEnd != nil {
 		l = m.FormerEnd.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3782,6 +4068,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	}
 	if m.Last {
 		n += 2
+	}
+	if m.Reception != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3833,6 +4122,9 @@ func (m *SnapshotAck) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Differing != 0 {
+		n += 9
+	}
+	if m.Reception != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5831,6 +6123,59 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TargetIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NormalVector", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NormalVector = append(m.NormalVector, &Incarnation{})
+			if err := m.NormalVector[len(m.NormalVector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialSpace", wireType)
+			}
+			m.PartialSpace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialSpace |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5916,6 +6261,181 @@ func (m *LogEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Discard) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Discard: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Discard: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field From", wireType)
+			}
+			m.From = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.From |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field To", wireType)
+			}
+			m.To = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.To |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedAt", wireType)
+			}
+			m.AskedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rows", wireType)
+			}
+			m.Rows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			m.Committed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Committed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6079,6 +6599,25 @@ func (m *Mend) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lender", wireType)
+			}
+			m.Lender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lender |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6589,6 +7128,42 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fetch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fetch == nil {
+				m.Fetch = &LogEnd{}
+			}
+			if err := m.Fetch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7055,6 +7630,42 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unled", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unled == nil {
+				m.Unled = &LogEnd{}
+			}
+			if err := m.Unled.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerEnd", wireType)
@@ -7313,6 +7924,16 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reception", wireType)
+			}
+			m.Reception = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reception = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7628,6 +8249,16 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Differing = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reception", wireType)
+			}
+			m.Reception = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reception = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -69,18 +69,31 @@ func (t *term) SnapshotTooSlow(follower api.ReplicaID) {
 }
 
 func (r *replica) receiveChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
-	ack := func(ack *wire.SnapshotAck) {
-		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
-	}
 	// Raft decides whether the snapshot is still of use. If so, the second flush installs it.
-	r.incoming.Receive(chunk, ack, func(position []byte) {
-		applied := &wire.Applied{}
-		wire.MustDecode(applied, position)
+	r.takeChunk(from, chunk, func(applied *wire.Applied) {
 		r.sender, r.senderNode = chunk.From, from
 		r.flush()
 		r.step(snapshotArrived(chunk.From, chunk.Term, r.describe(applied)))
 		r.flush()
 	})
+}
+
+// takeChunk calls whole once the last one is written.
+func (r *replica) takeChunk(from api.NodeID, chunk *wire.SnapshotChunk, whole func(*wire.Applied)) {
+	ack := func(ack *wire.SnapshotAck) {
+		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
+	}
+	r.incoming.Receive(chunk, ack, func(position []byte) {
+		applied := &wire.Applied{}
+		wire.MustDecode(applied, position)
+		whole(applied)
+	})
+}
+
+// notePartialSpace lets the next run go on with a snapshot. Nothing waits for its sync: without it that run starts again.
+func (r *replica) notePartialSpace(space uint64) {
+	r.meta.PartialSpace = space
+	r.log.SetMeta(wire.Encode(r.meta))
 }
 
 // install switches to the space that was received. Raft's answer waits for the log's sync.
@@ -89,7 +102,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
 	r.dropFormerSpace()
-	r.meta.Space, r.meta.Founders = space, nil
+	r.meta.Space, r.meta.PartialSpace, r.meta.Founders = space, 0, nil
 	r.log.SetMeta(wire.Encode(r.meta))
 	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())
 	r.unsaved = false

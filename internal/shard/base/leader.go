@@ -37,10 +37,14 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
+	purging                   purging
 	scanners                  []*scanner
 	defining, trimming, aging bool
-	vouching                  bool
-	reconciling               *reconciliation // nil unless an index may have changes that this shard has lost
+	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
+	lastRevealed api.LSN
+	revealedAt   time.Duration
+	vouching     bool
+	reconciling  *reconciliation // nil unless an index may have changes that this shard has lost
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
@@ -116,7 +120,9 @@ func (l *leader) Tick() {
 	l.startScans()
 	l.rescanIfMended(now)
 	l.trimLog(now)
+	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
+	l.purgeTombstones(now)
 }
 
 func (l *leader) Report(r *wire.Report) {

@@ -24,7 +24,7 @@ const (
 
 // requests are those that a replica has taken. Answered ones are swept out at each tick.
 type requests struct {
-	served   []*shard.Request // given to the Leader
+	served   []*shard.Request // given to the Leader, or made up by the shard
 	followed []*shard.Request // given to the Reader, or being prefetched
 	parked   []parked         // waiting for an election
 	// cancelled holds the calls of other shards that the next sweep is to end.
@@ -267,6 +267,8 @@ func (e env) Log() *slog.Logger    { return e.r.logger }
 func (e env) View() *topology.View { return e.r.set.View() }
 
 func (e env) ClusterTime() time.Time { return e.r.set.ClusterTime() }
+
+func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 
 func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
 	return e.r.set.Lane.RestAfter(account, took)

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -81,5 +82,17 @@ func TestAFollowerThatIsCutOffTakesNoReadAlthoughItHearsItsLeader(t *testing.T) 
 	r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
 	if refusal.GetCode() != api.Error_NOT_LEADER || refusal.GetLeader() != 7 {
 		t.Errorf("got %v, and not the leader's name", refusal)
+	}
+}
+
+func TestAnAdoptedRequestGivesItsMemoryBackWithTheLeadersOthers(t *testing.T) {
+	r, req := &replica{}, shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(*wire.Reply) {})
+	req.Memory = quota.NewPool(8 << 20)
+	env{r: r}.Adopt(req)
+	if !req.Reserve(nil, 1<<20) {
+		t.Fatal("there is no room")
+	}
+	if r.dismissServed(); req.Memory.Used() != 0 {
+		t.Errorf("%d bytes are still held", req.Memory.Used())
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -69,4 +70,18 @@ func TestFetchesCarrySpreadsOnlyToALeaderThatLacksThem(t *testing.T) {
 	}
 	s.Run(time.Second)
 	s.expect(slices.Min(orders.entries()) > 0, "after a failover the buckets got %v", orders.entries())
+}
+
+func TestASharedPageGivesItsMemoryBackWhenItsTermEnds(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	orders.spread(2).succeeds()
+	s.openMany(26)
+	first := orders.bucket(doc(`"merchant":1`), 0)
+	first.Memory = quota.NewPool(64 << 20)
+	s.Hold(sent(func(r *wire.Request) bool { return r.GetBucket() != nil }))
+	orders.query(&api.QueryRequest{Full: true, Limit: 100}).waits(moment)
+	s.expect(first.Memory.Used() > 0, "the page holds no memory")
+	first.Crash()
+	s.expect(first.Memory.Used() == 0, "%d bytes are still held", first.Memory.Used())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Shard struct {
 	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
+	// Memory, if set, is what its requests may hold.
+	Memory *quota.Pool
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -193,6 +196,7 @@ func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, resp
 // newRequest makes a request that ends at its deadline, as the host's do.
 func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
+	req.Memory = sh.Memory
 	sh.stage.after(timeout, func() {
 		switch {
 		case req.Answered():
@@ -229,6 +233,9 @@ func (e *env) Wall() time.Time        { return e.stage.Wall().Add(e.Suspended) }
 func (e *env) ClusterTime() time.Time { return e.stage.Wall() }
 func (e *env) Rand() *rand.Rand       { return e.stage.rand }
 func (e *env) Log() *slog.Logger      { return slog.New(slog.DiscardHandler) }
+
+// Adopt does nothing at a follower, which never crashes.
+func (e *env) Adopt(*shard.Request) {}
 
 func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 
@@ -300,6 +307,8 @@ type term struct {
 	number api.Term
 	served []*shard.Request
 }
+
+func (t *term) Adopt(req *shard.Request) { t.served = append(t.served, req) }
 
 func (t *term) Number() api.Term { return t.number }
 

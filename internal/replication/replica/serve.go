@@ -101,6 +101,12 @@ func (t *term) serve(req *shard.Request) {
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
+	case *wire.Request_Write:
+		if t.snapshots.HoldsWrites() {
+			req.Fail(shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard))
+			return
+		}
+		t.leader.Serve(req)
 	default:
 		t.leader.Serve(req)
 	}
@@ -266,7 +272,8 @@ func (e env) Rand() *rand.Rand     { return e.r.set.Lane.Rand() }
 func (e env) Log() *slog.Logger    { return e.r.logger }
 func (e env) View() *topology.View { return e.r.set.View() }
 
-func (e env) ClusterTime() time.Time { return e.r.set.ClusterTime() }
+func (e env) ClockDispute() time.Duration { return e.r.set.ClockDispute() }
+func (e env) ClusterTime() time.Time      { return e.r.set.ClusterTime() }
 
 func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 

@@ -42,6 +42,8 @@ type leader struct {
 	// Requests that came before the table's definition.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
+	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
+	rescanAt time.Duration
 
 	// Scratch, so that a write allocates little.
 	command  []byte
@@ -101,6 +103,7 @@ func (l *leader) Tick() {
 	l.fullDisk = l.term.FullDisk()
 	l.followCatalog()
 	l.startScans()
+	l.rescanIfMended(now)
 	l.trimLog(now)
 	l.expireIdempotencyRecords(now)
 }
@@ -108,7 +111,7 @@ func (l *leader) Tick() {
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
 	if l.table.GetDropping() {
-		r.Base.LastRequestMs = l.lastRequestMillis()
+		r.Base.TakenIds = l.takenIDs()
 	}
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})

@@ -30,6 +30,7 @@ type Shard struct {
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
 	// Memory, if set, is what its requests may hold.
+	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
 
 	stage    *Stage
@@ -228,11 +229,12 @@ type env struct {
 	dead bool
 }
 
-func (e *env) Now() time.Duration     { return e.stage.now }
-func (e *env) Wall() time.Time        { return e.stage.Wall().Add(e.Suspended) }
-func (e *env) ClusterTime() time.Time { return e.stage.Wall() }
-func (e *env) Rand() *rand.Rand       { return e.stage.rand }
-func (e *env) Log() *slog.Logger      { return slog.New(slog.DiscardHandler) }
+func (e *env) Now() time.Duration        { return e.stage.now }
+func (e *env) Wall() time.Time           { return e.stage.Wall().Add(e.Suspended) }
+func (*env) ClockDispute() time.Duration { return 0 }
+func (e *env) ClusterTime() time.Time    { return e.stage.Wall().Add(e.stage.ClockError) }
+func (e *env) Rand() *rand.Rand          { return e.stage.rand }
+func (e *env) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) }
 
 // Adopt does nothing at a follower, which never crashes.
 func (e *env) Adopt(*shard.Request) {}

@@ -38,6 +38,14 @@ func Append(dst []byte, m Message) []byte {
 	return dst
 }
 
+// Emptied returns a scratch buffer for its next use, or nil if it has grown so large that each of a node's shards could not keep one.
+func Emptied(scratch []byte) []byte {
+	if cap(scratch) > 16<<10 {
+		return nil
+	}
+	return scratch[:0]
+}
+
 // MustDecode reads a message that this program wrote and a checksum has since
 // guarded, so failure is a bug. It panics with ErrUnknown if a newer program has
 // put more into it. The message points into data.

@@ -36,6 +36,7 @@ type feed struct {
 	checkpoint  api.LSN
 	backlog     time.Duration
 	heardAt     time.Duration // when it told of that
+	unlogged    unlogged
 	fullDisk    *wire.FullDisk
 	fullUntil   time.Duration
 	// spreads has, by value, the widths that this leader's changes have told it of.
@@ -80,7 +81,10 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 		f.heardWidths = wire.SumOfWidths(fetch.Spreads)
 	}
 	l.hearOfDisks(f, fetch.FullDisk)
-	f.checkpoint = max(f.checkpoint, fetch.Checkpoint)
+	if fetch.Checkpoint > f.checkpoint {
+		f.checkpoint = fetch.Checkpoint
+		f.unlogged.logged(f.checkpoint, l.term.Now())
+	}
 	if b.State == api.Index_READY {
 		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
 		f.heardAt = l.term.Now()
@@ -128,6 +132,9 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	} else {
 		// Twice what has been logged since the last fetch, or a shard that is behind might never catch up.
 		limit := min(max(2*(l.state.LogEnd-f.logEnd), usualBytesRead), maxBytesRead)
+		if len(f.unlogged.entries) > 0 { // Writers are held back for it.
+			limit = maxBytesRead
+		}
 		reply = l.feed(b, from.Shard, fetch.Received, int(limit))
 		f.sent = reply.Through
 	}
@@ -167,7 +174,7 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 			continue
 		}
 		to := f.subscriber
-		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, Prompt: endsMark || l.term.Now() < f.promptUntil}
+		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, Prompt: endsMark || first.Large() || l.term.Now() < f.promptUntil}
 		if len(mutations) > 1 {
 			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
 		}
@@ -187,6 +194,12 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 }
 
 func (l *leader) forgetRemovedBuilds() {
-	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool { return l.build(f.build) == nil })
+	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool {
+		removed := l.build(f.build) == nil
+		if removed {
+			f.unlogged.forget()
+		}
+		return removed
+	})
 	maps.DeleteFunc(l.widths, func(build api.BuildID, _ map[string]uint32) bool { return l.build(build) == nil })
 }

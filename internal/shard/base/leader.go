@@ -105,6 +105,8 @@ func (l *leader) Tick() {
 	l.startScans()
 	l.rescanIfMended(now)
 	l.trimLog(now)
+	l.forgetAbsent(now)
+	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.expireIdempotencyRecords(now)
 }
 
@@ -124,6 +126,7 @@ func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
 	}
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)
+	l.command = wire.Emptied(l.command)
 }
 
 // followCatalog logs a newer definition of the table, which orders it with the writes.

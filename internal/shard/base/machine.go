@@ -25,6 +25,7 @@
 //	undo.go      the earlier versions that retries are answered with
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
+//	bounds.go    how much that may be, and what its caller is charged
 //	spreads.go   choosing among the buckets of a hot value
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
@@ -32,6 +33,7 @@
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
+//	large.go     telling that, where its entries are large
 //	trim.go      dropping the changes that every index has
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it
@@ -139,7 +141,15 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 
 func (m *machine) State() []byte {
 	m.storeBatch()
+	m.dropScratch()
 	return wire.Encode(m.state)
+}
+
+// dropScratch lets go of the last command, which may have megabytes. The host saves the state soon after any.
+func (m *machine) dropScratch() {
+	m.value, m.batch = wire.Emptied(m.value), wire.Emptied(m.batch)
+	m.decoded, m.committed, m.change = wire.BaseCommand{}, wire.Commit{}, wire.ChangeBatch{}
+	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
 }
 
 // Begin raises the resolved watermark past every attempt of an earlier leader.

@@ -19,10 +19,24 @@ func (l *leader) addAllMutations(w *write, old *wire.Stored) *api.Error {
 	if replaces {
 		changed = patch.Changed(changed, old.Record, c.Record)
 	}
+	concerns := func(b *build) bool {
+		return !replaces || b.schema.Carries(old.Record) || b.schema.Carries(c.Record) || slices.ContainsFunc(changed, b.schema.Uses)
+	}
+	if err := l.foreseeRoom(w, concerns); err != nil {
+		return err
+	}
+	size := 0
 	for _, b := range l.builds {
-		if !replaces || b.schema.Carries(old.Record) || b.schema.Carries(c.Record) || slices.ContainsFunc(changed, b.schema.Uses) {
+		if concerns(b) {
+			before := len(c.Mutations)
 			if err := l.addMutations(w, b, old); err != nil {
 				return err
+			}
+			for _, e := range c.Mutations[before:] {
+				size += len(e.Key) + len(e.Fields)
+			}
+			if size > maxEntriesBytes {
+				return entriesTooLarge()
 			}
 		} else if at := slices.IndexFunc(old.Widths, func(w *wire.Width) bool { return w.Build == b.Build }); at >= 0 {
 			c.Widths = append(c.Widths, old.Widths[at])

@@ -25,8 +25,16 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	}
 	var backlog time.Duration
 	for _, e := range c.Mutations {
-		if f := l.feeds[e.Shard]; f != nil && f.backlog > slowAfter && l.term.Now()-f.heardAt < backlogTTL {
-			backlog = max(backlog, f.backlog)
+		f := l.feeds[e.Shard]
+		if f == nil {
+			continue
+		}
+		behind := f.backlog
+		if e.Large() {
+			behind = max(behind, f.unlogged.backlog(l.term.Now()))
+		}
+		if behind > slowAfter && !l.silent(f) {
+			backlog = max(backlog, behind)
 		}
 	}
 	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {

@@ -178,6 +178,16 @@ func (l *Log) Release(index uint64) {
 	l.cache = dropFirst(l.cache, int(end-first))
 }
 
+// CachedBeyond returns the last index to release if the cached entries are to have no more than some bytes, or 0.
+func (l *Log) CachedBeyond(bytes int) uint64 {
+	for _, e := range slices.Backward(l.cache) {
+		if bytes -= len(e.Data); bytes < 0 {
+			return e.GetIndex()
+		}
+	}
+	return 0
+}
+
 // Reset drops all entries. The log then starts after index, whose term is given.
 func (l *Log) Reset(index, term uint64) {
 	l.reset(index, term)

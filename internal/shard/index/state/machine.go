@@ -53,6 +53,7 @@ func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *
 
 // Save returns the part of the state that is kept in memory.
 func (m *Machine) Save() []byte {
+	m.value, m.decoded = wire.Emptied(m.value), wire.IndexCommand{} // The last command may have had megabytes.
 	m.saved.Intents = m.claims.asCommands()
 	encoded := wire.Encode(m.saved)
 	m.saved.Intents = nil

@@ -119,4 +119,5 @@ func NewProposer(term shard.Term) *Proposer { return &Proposer{term: term} }
 func (p *Proposer) Propose(c *wire.IndexCommand, done func(result any)) {
 	p.scratch = wire.Append(p.scratch[:0], c)
 	p.term.Propose(p.scratch, done)
+	p.scratch = wire.Emptied(p.scratch)
 }

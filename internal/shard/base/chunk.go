@@ -43,6 +43,7 @@ type chunk struct {
 	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
 	cursor, limit []byte
 	rows          int
+	bytes         int // it ends once some build has so many
 
 	read  int
 	full  bool
@@ -95,14 +96,14 @@ func (c *chunk) readSlice(space kv.Reader) {
 		c.read++
 		c.full = c.read == c.rows
 		for _, d := range c.deliveries {
-			c.full = d.add(c.table, key, stored) || c.full
+			c.full = d.add(c.table, key, stored) || d.size >= c.bytes || c.full
 		}
 		return true
 	})
 	c.cursor = next
 }
 
-// add takes a record's entry, if it has one, and reports whether there is no room for another.
+// add takes a record's entry, if it has one, and reports whether its part has no room for another.
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
 	e, ok, unindexable := d.build.entry(stored.Record, key)
 	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
@@ -120,7 +121,7 @@ func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full 
 	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
 	part := append(d.parts[to], chunkEntry{e.Key, encoded})
 	d.parts[to] = part
-	return len(part) == maxPartEntries || d.size >= maxChunkBytes
+	return len(part) == maxPartEntries
 }
 
 // part sorts the entries, which spares each of three replicas the work.

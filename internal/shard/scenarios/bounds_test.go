@@ -182,3 +182,18 @@ func TestShardsKeepNoCopyOfTheirLastLargeCommand(t *testing.T) {
 type forgetful struct{ kv.Space }
 
 func (forgetful) Set(_, _ []byte) {}
+
+func TestABuildThatWaitsForADeadShardLeavesTheLaneToOthers(t *testing.T) {
+	s := begin(t)
+	for i, id := range s.neighbours("ann", 300) {
+		s.open(id, i).succeeds()
+	}
+	orders := s.startBuild(openOrders())
+	orders.shard().Crash()
+	s.Run(30 * time.Second)
+	held := s.home("ann").InBackground
+	s.expect(held < 500*time.Millisecond, "its chunks held the lane for %v", held)
+	orders.shard().Elect()
+	orders.finish()
+	s.expect(orders.shard().Stored('e') == 300, "it has %d entries", orders.shard().Stored('e'))
+}

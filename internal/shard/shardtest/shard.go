@@ -32,6 +32,8 @@ type Shard struct {
 	// Memory, if set, is what its requests may hold.
 	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
+	// InBackground is for how long its finished jobs would have kept a lane's others waiting.
+	InBackground time.Duration
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -351,7 +353,12 @@ func (t *term) queueIfLeading(step *Step) {
 	}
 }
 
-func (t *term) Background(job func(finish func())) { t.After(0, func() { job(func() {}) }) }
+func (t *term) Background(job func(finish func())) {
+	t.After(0, func() {
+		began := t.Now()
+		job(func() { t.InBackground += t.Now() - began })
+	})
+}
 
 func (t *term) Spare() float64 { return 1 }
 

@@ -280,6 +280,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Target = m.Target.CloneVT()
 	r.TargetIn = m.TargetIn
+	r.PartialSpace = m.PartialSpace
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -504,6 +505,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Transfer = m.Transfer
 	r.Sequence = m.Sequence
 	r.Last = m.Last
+	r.Reception = m.Reception
 	if rhs := m.Position; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -572,6 +574,7 @@ func (m *SnapshotAck) CloneVT() *SnapshotAck {
 	r.Sequence = m.Sequence
 	r.Refused = m.Refused
 	r.Differing = m.Differing
+	r.Reception = m.Reception
 	if rhs := m.HeldThrough; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1023,6 +1026,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.TargetIn != that.TargetIn {
 		return false
 	}
+	if this.PartialSpace != that.PartialSpace {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1377,6 +1383,9 @@ func (this *SnapshotChunk) EqualVT(that *SnapshotChunk) bool {
 	if this.Last != that.Last {
 		return false
 	}
+	if this.Reception != that.Reception {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1434,6 +1443,9 @@ func (this *SnapshotAck) EqualVT(that *SnapshotAck) bool {
 		return false
 	}
 	if this.Differing != that.Differing {
+		return false
+	}
+	if this.Reception != that.Reception {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2190,6 +2202,13 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartialSpace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialSpace))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.TargetIn != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetIn))
@@ -2873,6 +2892,12 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reception != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reception))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Last {
 		i--
 		if m.Last {
@@ -3021,6 +3046,12 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reception != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reception))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.Differing != 0 {
 		i -= 8
@@ -3536,6 +3567,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.TargetIn != 0 {
 		n += 10
 	}
+	if m.PartialSpace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartialSpace))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3783,6 +3817,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	if m.Last {
 		n += 2
 	}
+	if m.Reception != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3833,6 +3870,9 @@ func (m *SnapshotAck) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Differing != 0 {
+		n += 9
+	}
+	if m.Reception != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5831,6 +5871,25 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TargetIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialSpace", wireType)
+			}
+			m.PartialSpace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialSpace |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7313,6 +7372,16 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reception", wireType)
+			}
+			m.Reception = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reception = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7628,6 +7697,16 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Differing = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reception", wireType)
+			}
+			m.Reception = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reception = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

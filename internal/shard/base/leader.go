@@ -37,6 +37,7 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
+	purging                   purging
 	scanners                  []*scanner
 	defining, trimming, aging bool
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
@@ -115,6 +116,7 @@ func (l *leader) Tick() {
 	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
+	l.purgeTombstones(now)
 }
 
 func (l *leader) Report(r *wire.Report) {

@@ -24,6 +24,7 @@
 //	leader.go    requests, and upkeep
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with
+//	tombstones.go  deleting on a full disk, which has no room for those
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
 //	bounds.go    how much that may be, and what its caller is charged
@@ -67,6 +68,7 @@ const (
 	timelinesPrefix   = 'l' // → wire.Timelines
 	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
+	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 )
 
@@ -153,6 +155,9 @@ func (m *machine) dropScratch() {
 	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
 }
 
+// Rows makes a base shard a shard.Counted.
+func (m *machine) Rows() uint64 { return m.state.Rows }
+
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term api.Term) {
@@ -193,6 +198,8 @@ func (m *machine) Apply(data []byte) any {
 		m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	case c.Age:
 		m.ageIdempotencyRecords()
+	case len(c.Purge) > 0:
+		m.purge(c.Purge)
 	default:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
@@ -229,6 +236,12 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	if c.Op == wire.Commit_PATCH {
 		m.state.Patches++
+	}
+	if c.HadTombstone {
+		m.state.Tombstones--
+	}
+	if c.Tombstone != nil {
+		m.state.Tombstones++
 	}
 	m.storeRows(c, m.space.Set, m.space.Delete)
 	if c.Undo != nil {

@@ -288,6 +288,13 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 		}
 		r.Vector = tmpContainer
 	}
+	if rhs := m.NormalVector; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NormalVector = tmpContainer
+	}
 	if rhs := m.PlanAtGiveUp; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
 			r.PlanAtGiveUp = vtpb.CloneVT()
@@ -355,6 +362,7 @@ func (m *Mend) CloneVT() *Mend {
 	r.First = m.First
 	r.Last = m.Last
 	r.Anchor = m.Anchor.CloneVT()
+	r.Lender = m.Lender
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -446,6 +454,7 @@ func (m *RejoinQuery) CloneVT() *RejoinQuery {
 	r.From = m.From
 	r.To = m.To
 	r.PlacementVersion = m.PlacementVersion
+	r.Fetch = m.Fetch.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -480,6 +489,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Current = m.Current
 	r.Target = m.Target.CloneVT()
+	r.Unled = m.Unled.CloneVT()
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1049,6 +1059,23 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.TargetIn != that.TargetIn {
 		return false
 	}
+	if len(this.NormalVector) != len(that.NormalVector) {
+		return false
+	}
+	for i, vx := range this.NormalVector {
+		vy := that.NormalVector[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.PartialSpace != that.PartialSpace {
 		return false
 	}
@@ -1152,6 +1179,9 @@ func (this *Mend) EqualVT(that *Mend) bool {
 				return false
 			}
 		}
+	}
+	if this.Lender != that.Lender {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1290,6 +1320,9 @@ func (this *RejoinQuery) EqualVT(that *RejoinQuery) bool {
 	if this.PlacementVersion != that.PlacementVersion {
 		return false
 	}
+	if !this.Fetch.EqualVT(that.Fetch) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1384,6 +1417,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if !this.Target.EqualVT(that.Target) {
+		return false
+	}
+	if !this.Unled.EqualVT(that.Unled) {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
@@ -2269,6 +2305,20 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.NormalVector) > 0 {
+		for iNdEx := len(m.NormalVector) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NormalVector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.TargetIn != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetIn))
@@ -2537,6 +2587,11 @@ func (m *Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lender != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lender))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Entries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2775,6 +2830,16 @@ func (m *RejoinQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fetch != nil {
+		size, err := m.Fetch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.PlacementVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
 		i--
@@ -2846,6 +2911,16 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.Unled != nil {
+		size, err := m.Unled.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.Target != nil {
 		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
@@ -3696,6 +3771,12 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.TargetIn != 0 {
 		n += 10
 	}
+	if len(m.NormalVector) > 0 {
+		for _, e := range m.NormalVector {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.PartialSpace != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartialSpace))
 	}
@@ -3771,6 +3852,9 @@ func (m *Mend) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Lender != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lender))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3864,6 +3948,10 @@ func (m *RejoinQuery) SizeVT() (n int) {
 	if m.PlacementVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
 	}
+	if m.Fetch != nil {
+		l = m.Fetch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3933,6 +4021,10 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	}
 	if m.Target != nil {
 		l = m.Target.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unled != nil {
+		l = m.Unled.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FormerEnd != nil {
@@ -6031,6 +6123,40 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TargetIn = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NormalVector", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NormalVector = append(m.NormalVector, &Incarnation{})
+			if err := m.NormalVector[len(m.NormalVector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartialSpace", wireType)
@@ -6473,6 +6599,25 @@ func (m *Mend) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lender", wireType)
+			}
+			m.Lender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lender |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6983,6 +7128,42 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fetch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fetch == nil {
+				m.Fetch = &LogEnd{}
+			}
+			if err := m.Fetch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7446,6 +7627,42 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Target = &LogEnd{}
 			}
 			if err := m.Target.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unled", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unled == nil {
+				m.Unled = &LogEnd{}
+			}
+			if err := m.Unled.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

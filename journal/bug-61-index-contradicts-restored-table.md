@@ -15,6 +15,7 @@ In the other the disks are old, and the index denies it. The base shard sees the
 
 **Tests.** `TestARestoredShardWaitsOutTheLeasesOfAnIndexThatHasItsLostChanges` and `TestARestoredShardWithholdsARecord…`. The simulation aims `forgetEmailChange` at it.
 The planted bugs are `restored-table-ignores-leases` and `restored-table-withholds-nothing`.
+`TestAnIndexThatIsAheadOfItsTableIsRebuilt` rewrote accounts while their index heard nothing. It now demands that those wait, overtakes the lost writes with as many of records that have no email, and rewrites the accounts afterwards.
 
 **Cost.** After a power cut, each base shard makes a call or two to each index shard, and serves about 0.1 s after those have leaders. If one has none, requests wait 2.5 s, under each new leader.
 While a unique index's shard stays away after that, the records with a value there can be neither read nor written, and scans of the table fail. Its return or a `give-up` ends that.

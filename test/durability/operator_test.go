@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -113,7 +116,8 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 				}
 				l.restart(slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })...)
 				l.awaitStatus(settled)
-				l.rewrite(kept, 60)
+				l.overtake(3600)
+				l.expectWithheld(kept)
 				must(t, os.Remove(l.failpoints))
 			} else {
 				l.restart(all...)
@@ -127,8 +131,37 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 			if l.writeOffLosses() == 0 {
 				t.Error("nothing was lost")
 			}
+			l.rewrite(kept, 2)
 		})
 	}
+}
+
+// overtake writes records that have no email, which a unique index cannot contradict. All must be acknowledged.
+func (l *lab) overtake(writes int) {
+	var g errgroup.Group
+	g.SetLimit(32)
+	for i := range writes {
+		g.Go(func() error {
+			_, err := l.table.Put(l.t.Context(), client.Fields{"id": 1_000_000 + i%60})
+			return err
+		})
+	}
+	must(l.t, g.Wait())
+}
+
+// expectWithheld demands that no get shows any of some accounts, since their index could deny their emails.
+func (l *lab) expectWithheld(ids []int) {
+	ctx, cancel := context.WithTimeout(l.t.Context(), longEnough)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, id := range ids {
+		wg.Go(func() {
+			if _, err := l.table.Get(ctx, client.Fields{"id": id}, &account{}); !errors.Is(err, client.ErrUnavailable) {
+				l.t.Errorf("account %d is not withheld: %v", id, err)
+			}
+		})
+	}
+	wg.Wait()
 }
 
 // rewrite changes accounts and changes them back, so many times each.

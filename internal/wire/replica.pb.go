@@ -37,7 +37,9 @@ type RaftMessage struct {
 	Context    []byte                 `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	Entries    []*RaftEntry           `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a leader: the recipient could not yet stand in for another voter.
-	Lagging       bool `protobuf:"varint,12,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging bool `protobuf:"varint,12,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// With a refused pre-vote: the sender has lost its own vote, so it will not lead instead.
+	Voteless      bool `protobuf:"varint,40,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *RaftMessage) GetEntries() []*RaftEntry {
 func (x *RaftMessage) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *RaftMessage) GetVoteless() bool {
+	if x != nil {
+		return x.Voteless
 	}
 	return false
 }
@@ -1971,7 +1980,7 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xf7\x02\n" +
+	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x93\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12!\n" +
@@ -1986,7 +1995,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x124\n" +
 	"\aentries\x18\v \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12\x18\n" +
-	"\alagging\x18\f \x01(\bR\alagging\"Q\n" +
+	"\alagging\x18\f \x01(\bR\alagging\x12\x1a\n" +
+	"\bvoteless\x18( \x01(\bR\bvoteless\"Q\n" +
 	"\tRaftEntry\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

@@ -37,6 +37,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.Lagging = m.Lagging
+	r.Voteless = m.Voteless
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -710,6 +711,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		}
 	}
 	if this.Lagging != that.Lagging {
+		return false
+	}
+	if this.Voteless != that.Voteless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1641,6 +1645,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Voteless {
+		i--
+		if m.Voteless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Lagging {
 		i--
@@ -3485,6 +3501,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.Lagging {
 		n += 2
 	}
+	if m.Voteless {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4467,6 +4486,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lagging = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voteless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Voteless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

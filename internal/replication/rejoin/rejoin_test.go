@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -47,6 +48,9 @@ type process struct {
 	term  api.Term
 	start Start
 	late  []*wire.RejoinAnswer
+	// asked holds the process of each replica that it has last asked, and heard the last answer.
+	asked map[api.ReplicaID]*process
+	heard map[api.ReplicaID]*wire.RejoinAnswer
 }
 
 func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
@@ -92,10 +96,11 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 			end := position(values["former-end"])
 			p.start.FormerEnd = &wire.LogEnd{Term: end.Term, Index: end.Index}
 		}
+		p.start.NormalVector = p.Vector()
 		p.Recover(p.start)
 	case "ask":
 		other := s.process(words[1])
-		p.late = append(p.late, other.answer(p))
+		p.late, p.asked[other.self] = append(p.late, other.answer(p)), other
 		if d.HasArg("late") {
 			return ""
 		}
@@ -124,13 +129,14 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 	default:
 		t.Fatalf("%s: unknown command", d.Pos)
 	}
+	p.askAgain()
 	return p.advance()
 }
 
 // process returns the one of a name. A new one has the disk that a founder starts with.
 func (s *scenario) process(name string) *process {
 	if s.processes[name] == nil {
-		s.processes[name] = &process{name: name, term: 1, start: Start{Disk: Disk{Current: true}}, State: Resume(replica(name), nil), Facts: Facts{
+		s.processes[name] = &process{name: name, asked: map[api.ReplicaID]*process{}, heard: map[api.ReplicaID]*wire.RejoinAnswer{}, term: 1, start: Start{Disk: Disk{Current: true}}, State: Resume(replica(name), nil), Facts: Facts{
 			Node: api.NodeID(replica(name)), Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
 			Lost: func(api.NodeID) bool { return false },
 			Down: func(node api.NodeID) bool { return strings.Contains(s.down, letter(api.ReplicaID(node))) },
@@ -166,6 +172,8 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			for _, m := range p.Plan.Members {
 				m.Leaving = strings.Contains(facts["leaving"], letter(m.Replica))
 			}
+		case "confirmed":
+			p.PlanMayBeOld = value == "false"
 		case "promoting":
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":
@@ -179,25 +187,56 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 
 func (p *process) answer(asker *process) *wire.RejoinAnswer {
 	p.Merge(asker.self, asker.Vector())
+	p.Asked(&api.Member{Replica: asker.self, Node: asker.Node})
 	a := &wire.RejoinAnswer{
 		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.FormerEnd(p.start.Disk),
 		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed, Target: p.start.Target,
 	}
 	if contains(p.Group.Voting(), p.self) {
 		a.LastTerm, a.LastIndex = p.Last.Term, p.Last.Index
+	} else {
+		a.Unled = &wire.LogEnd{Term: p.Last.Term, Index: p.Last.Index}
 	}
 	return a
+}
+
+// askAgain renews the answers that a third replica's new incarnation has made void, as a real replica does at once.
+func (p *process) askAgain() {
+	ask := func(from api.ReplicaID) {
+		p.late = append(p.late, p.asked[from].answer(p))
+		p.deliver(len(p.late) - 1)
+	}
+	all, renewed := slices.Sorted(maps.Keys(p.heard)), false
+	for _, from := range all {
+		theirs := vector(p.heard[from].Vector)
+		same := func(id api.ReplicaID) bool { return compare(theirs.of(id), p.Latest(id)) == 0 }
+		if p.Phase() == Recovering && theirs.hash() != p.Hash() && same(from) && same(p.self) && !p.Down(p.asked[from].Node) {
+			ask(from)
+			renewed = true
+		}
+	}
+	for _, from := range all {
+		if renewed && p.Discounts(from) {
+			ask(from)
+		}
+	}
 }
 
 func (p *process) deliver(at int) {
 	a := p.late[at]
 	p.late = slices.Delete(p.late, at, at+1)
+	p.heard[a.From] = a
 	p.Merge(a.From, a.Vector)
-	p.Answered(a, p.Facts)
+	if p.Answered(a, p.Facts) {
+		p.Recover(p.start)
+	}
 }
 
 // advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.
 func (p *process) advance() string {
+	if p.MissedRestart(p.Facts) {
+		return p.name + " has missed a restart, and is rebuilt"
+	}
 	term := p.Advance(p.Facts)
 	if p.Phase() == Normal {
 		p.start.Disk = Disk{Current: true}
@@ -212,6 +251,12 @@ func (p *process) advance() string {
 	if term != 0 {
 		p.term = max(p.term, term)
 		line += fmt.Sprint("; enters term ", term)
+	}
+	if lender := p.ToFetchFrom(p.Facts); lender != 0 {
+		line += "; fetches from " + letter(lender)
+	}
+	if p.PlanMayBeOld && p.LacksOnlyPlan(p.Facts) {
+		line += "; needs the latest plan"
 	}
 	return line + list("; waits for ", p.WaitingFor(p.Facts))
 }

@@ -69,7 +69,10 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		r.receiveVote(w)
 		return
 	case raftpb.MsgPreVoteResp:
-		r.learnOfChange(w)
+		if r.learnOfChange(w); r.leftWithRemoved(w) {
+			r.recoverAgain()
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.normal() || r.set.stopping {
 			return
@@ -187,6 +190,7 @@ func (r *replica) nameLastChange(refusal *wire.RaftMessage) {
 	if term, err := r.termAt(r.applied.Group.Index); err == nil {
 		refusal.Commit, refusal.LogTerm = r.applied.Group.Index, term
 	}
+	refusal.Voteless = membership.Find(r.voters(), r.id) == nil
 }
 
 func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
@@ -197,6 +201,14 @@ func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
 	if news {
 		r.leaderLost(stagger) // Raft now takes the sender for a leader.
 	}
+}
+
+// leftWithRemoved reports whether this replica lacks a removal that only the removed voter and one that was given up
+// may have logged. It has to fetch those entries, as one that recovers does, since nobody is left to send them.
+func (r *replica) leftWithRemoved(refusal *wire.RaftMessage) bool {
+	voters := r.voters()
+	return refusal.Voteless && r.normal() && r.leader == 0 && refusal.Commit > r.raft.BasicStatus().GetCommit() &&
+		len(voters) < len(r.applied.Group.Voting()) && membership.Find(voters, refusal.From) != nil
 }
 
 // learnCommit tells Raft that an entry is committed, if this log has it and that is news. Raft takes that only from a leader.

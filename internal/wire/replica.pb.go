@@ -1253,10 +1253,12 @@ func (x *Incarnation) GetAddress() string {
 
 // CrashVector goes to a replica whose message showed that it has another.
 type CrashVector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Vector        []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	From   api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To     api.ReplicaID          `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Vector []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	// Once a replica has been given up: the sender's plan, since nobody goes without that replica's answer by an older one.
+	Plan          *api.Shard `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1310,13 @@ func (x *CrashVector) GetTo() api.ReplicaID {
 func (x *CrashVector) GetVector() []*Incarnation {
 	if x != nil {
 		return x.Vector
+	}
+	return nil
+}
+
+func (x *CrashVector) GetPlan() *api.Shard {
+	if x != nil {
+		return x.Plan
 	}
 	return nil
 }
@@ -2086,11 +2095,12 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x85\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xaf\x01\n" +
 	"\vCrashVector\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"\xe1\x01\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12(\n" +
+	"\x04plan\x18\t \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xe1\x01\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -2214,22 +2224,23 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	9,  // 15: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
 	1,  // 16: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
 	13, // 17: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	13, // 18: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 19: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	13, // 20: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 21: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 22: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 23: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	24, // 24: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	9,  // 25: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	9,  // 26: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	18, // 27: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	25, // 28: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 18: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	13, // 19: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	9,  // 20: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	13, // 21: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 22: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	6,  // 23: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	9,  // 24: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	24, // 25: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	9,  // 26: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	9,  // 27: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	18, // 28: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	25, // 29: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -436,6 +436,13 @@ func (m *CrashVector) CloneVT() *CrashVector {
 		}
 		r.Vector = tmpContainer
 	}
+	if rhs := m.Plan; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
+			r.Plan = vtpb.CloneVT()
+		} else {
+			r.Plan = proto.Clone(rhs).(*api.Shard)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1281,6 +1288,13 @@ func (this *CrashVector) EqualVT(that *CrashVector) bool {
 				return false
 			}
 		}
+	}
+	if equal, ok := interface{}(this.Plan).(interface{ EqualVT(*api.Shard) bool }); ok {
+		if !equal.EqualVT(that.Plan) {
+			return false
+		}
+	} else if !proto.Equal(this.Plan, that.Plan) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2791,6 +2805,28 @@ func (m *CrashVector) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Plan != nil {
+		if vtmsg, ok := interface{}(m.Plan).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Plan)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.Vector) > 0 {
 		for iNdEx := len(m.Vector) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Vector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3941,6 +3977,16 @@ func (m *CrashVector) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Plan != nil {
+		if size, ok := interface{}(m.Plan).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Plan)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7023,6 +7069,50 @@ func (m *CrashVector) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Vector = append(m.Vector, &Incarnation{})
 			if err := m.Vector[len(m.Vector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Plan == nil {
+				m.Plan = &api.Shard{}
+			}
+			if unmarshal, ok := interface{}(m.Plan).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Plan); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

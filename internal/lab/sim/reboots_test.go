@@ -1,11 +1,17 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // worldWithTables is a plain world at rest.
@@ -57,4 +63,213 @@ func TestANodeIsNotReadyWhileItsVotersAreBehind(t *testing.T) {
 	}
 	m.stranded = 0
 	w.await("the node to be ready", m.process.host.CaughtUp)
+}
+
+// serves fails the schedule unless every shard has a leader soon, and no replica waits, with no operator.
+func (w *world) serves(when string) {
+	w.await("every shard to serve "+when, func() bool {
+		reports := w.reports()
+		return !slices.ContainsFunc(reports, func(r *wire.Report) bool { return len(r.WaitingFor) > 0 }) && !slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
+			return !slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == s.Id && r.Term != 0 })
+		})
+	})
+}
+
+// The second reboots while the first has its target, and has yet to catch up.
+func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		first, second := w.machines[0], w.machines[1]
+		w.machines[2].crash(true)
+		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+		load.startClients()
+		w.sleep(time.Second)
+		old := first.image()
+		w.sleep(time.Second)
+		first.crash(true)
+		first.disk, first.stranded = old, w.view.TableNamed(orders).Ranges[0].Shard
+		first.boot()
+		w.sleep(3 * time.Second)
+		second.reboot()
+		first.stranded = 0
+		w.sleep(time.Second)
+		w.serves("after the second reboot")
+	}
+}
+
+func TestAShardThatWasMadeBesideADeadNodeOutlivesAReboot(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.rest()
+		w.machines[2].crash(true)
+		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+		for _, m := range w.machines[:2] { // No process is then as old as the absence.
+			m.crash(false)
+			m.boot()
+			w.sleep(2 * time.Second)
+		}
+		newWorkload(w).createTables()
+		w.await("the tables", func() bool { return w.altering == 0 })
+		w.sleep(time.Second)
+		w.machines[0].reboot()
+		w.sleep(time.Second)
+		w.serves("after a reboot")
+	}
+}
+
+func (w *world) giveUp(machines ...*machine) {
+	lost := &wire.Lost{}
+	for _, m := range machines {
+		lost.Nodes = append(lost.Nodes, m.disk.node)
+	}
+	for _, p := range w.processes() {
+		p.do(func() { p.host.GiveUp(lost) })
+	}
+	w.givingUp = true
+	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
+	w.await("the give-up", func() bool { return !w.givingUp })
+}
+
+// The voter that is left was in every majority, so no index has lost a claim.
+func TestAGiveUpBesideADemotedVoterRebuildsNoIndex(t *testing.T) {
+	w, load := worldWithTables(t, 1, 3)
+	builds := func() api.BuildID { return topology.IndexNamed(w.view.TableNamed(users), load.byEmail.Name).Build }
+	before := builds()
+	w.machines[2].crash(true)
+	w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+	w.machines[1].crash(true)
+	w.machines[2].boot()
+	w.sleep(3 * time.Second)
+	w.giveUp(w.machines[1])
+	w.sleep(5 * time.Second)
+	if w.serves("after the give-up"); builds() != before {
+		w.fail("the index of emails has been rebuilt")
+	}
+}
+
+// baseShardWith returns a shard of orders, its leader's machine, and those of its followers.
+func (w *world) baseShardWith() (api.ShardID, *machine, []*machine) {
+	id := w.view.TableNamed(orders).Ranges[0].Shard
+	leader := w.truths[id].leader().machine
+	return id, leader, slices.DeleteFunc(w.holders(id), func(m *machine) bool { return m == leader })
+}
+
+func (w *world) giveUpReplicas(id api.ShardID, lost func(*machine) bool) {
+	word := &wire.Lost{}
+	for _, m := range w.view.Shard(id).Members {
+		if lost(w.homes[m.Node]) {
+			word.Replicas = append(word.Replicas, m.Replica)
+		}
+	}
+	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: word}}, func(*wire.CatalogReply, *api.Error) {})
+}
+
+func TestALastCopyThatHasMissedAMoveServes(t *testing.T) {
+	for seed := range uint64(3) {
+		w, _ := worldWithTables(t, seed, 4)
+		id, _, followers := w.baseShardWith()
+		last := followers[0]
+		last.parted = id
+		w.drain(followers[1], time.Hour)
+		w.await("the move", func() bool { return !slices.Contains(w.holders(id), followers[1]) })
+		w.sleep(2 * time.Second)
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		w.truths[id].forked = true
+		w.giveUpReplicas(id, func(m *machine) bool { return m != last })
+		w.sleep(2 * time.Second)
+		last.parted = 0
+		w.serves("after the give-up")
+	}
+}
+
+// removeBehindOnesBack has a shard's leader and another voter commit that one's removal, and some writes, while the third hears
+// nothing. The shard has three voters then, since a fourth is down and demoted. It returns a copy of the leader's disk from before.
+func (w *world) removeBehindOnesBack(load *workload) (id api.ShardID, leader, behind *machine, old *disk) {
+	id, leader, followers := w.baseShardWith()
+	followers[0].crash(true)
+	w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+	leader, behind = w.truths[id].leader().machine, w.newMachine()
+	drained := followers[1]
+	load.startClients()
+	behind.boot()
+	w.onChange = func(shard api.ShardID, _ *machine, change *wire.GroupChange) {
+		if shard == id && kindOf(change) == membership.Promote {
+			old = leader.copyDisk()
+		} else if shard == id && old != nil && kindOf(change) == membership.Seal {
+			behind.parted, w.onChange = id, nil
+		}
+	}
+	w.await("the newcomer to join", func() bool { return behind.process != nil })
+	w.drain(drained, time.Hour)
+	w.await("the removal", func() bool {
+		_, group, _ := leader.process.stored(id)
+		return group.GetRemoved() != nil && w.homes[group.Removed.Node] == drained
+	})
+	// The removed voter hears that this is committed, as it does if an entry or a heartbeat is just then on its way.
+	_, group, _ := leader.process.stored(id)
+	if _, own, _ := drained.process.stored(id); w.err == nil && own.Index < group.Index {
+		drained.process.do(func() { drained.process.receive(leader.disk.node, w.heartbeatOf(id, leader, group)) })
+	}
+	w.sleep(2 * time.Second)
+	return id, leader, behind, old
+}
+
+func (w *world) heartbeatOf(id api.ShardID, leader *machine, group *wire.Group) []byte {
+	from := group.Voters[slices.IndexFunc(group.Voters, func(m *api.Member) bool { return m.Node == leader.disk.node })]
+	heartbeat := &wire.RaftMessage{Type: uint32(raftpb.MsgHeartbeat), From: from.Replica, To: group.Removed.Replica, Term: w.truths[id].term, Commit: group.Index}
+	return wire.Encode(&wire.Frame{Version: w.view.Version, Envelopes: []*wire.Envelope{{ToShard: id, FromShard: id, Body: &wire.Envelope_Raft{Raft: heartbeat}}}})
+}
+
+func TestOneOldDiskAfterARemovalLosesNothing(t *testing.T) {
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		_, leader, behind, old := w.removeBehindOnesBack(load)
+		if w.err == nil {
+			leader.crash(true)
+			leader.disk, behind.parted = old, 0
+			leader.boot()
+			w.sleep(time.Second)
+			w.serves("after the restore")
+		}
+	}
+}
+
+func TestAGiveUpAfterARemovalLosesNothing(t *testing.T) {
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		id, leader, behind, _ := w.removeBehindOnesBack(load)
+		leader.parted = id
+		for _, m := range w.machines { // The demoted voter may have been promoted again, for all that the others know.
+			m.boot()
+		}
+		w.giveUpReplicas(id, func(m *machine) bool { return m == leader })
+		w.sleep(2 * time.Second)
+		behind.parted = 0
+		w.serves("after the give-up")
+	}
+}
+
+// Two voters are given up in the middle of a move, and the third is behind the learner.
+func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		id, leader, followers := w.baseShardWith()
+		drained, behind, learner := followers[0], followers[1], w.newMachine()
+		behind.parted = id
+		load.startClients()
+		w.sleep(time.Second)
+		learner.boot()
+		w.await("the newcomer to join", func() bool { return learner.process != nil })
+		w.drain(drained, time.Hour)
+		w.await("the learner's copy", func() bool {
+			return learner.process != nil && learner.process.replicas[id] != nil && learner.process.replicas[id].commands > 0
+		})
+		leader.parted, drained.parted = id, id
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		w.truths[id].witnessed, w.truths[id].forked = learner.process.replicas[id].commands, true
+		w.giveUpReplicas(id, func(m *machine) bool { return m == leader || m == drained })
+		w.sleep(time.Second)
+		behind.parted = 0
+		w.serves("after the give-up")
+	}
 }

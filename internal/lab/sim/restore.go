@@ -45,7 +45,7 @@ func (w *world) maybeDisaster(load *workload) {
 	load.startClients()
 	strike(load.startContest())
 	load.stopped = true
-	if w.await("the clients to finish", func() bool { return load.running == 0 }) {
+	if w.settle("after a disaster") && w.await("the clients to finish", func() bool { return load.running == 0 }) {
 		w.sleep(healthyLag)
 		w.rest()
 		w.verifyIndexes()

@@ -1,0 +1,83 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The last copy of the log is older than the key, which only the nodes' copies of the catalog have.
+func TestNoIDIsGivenOutAgainAfterTheLogHasLostChanges(t *testing.T) {
+	w := newWorld(t, 3)
+	createKey := func(name string) {
+		key := &api.APIKey{Name: name, Hash: auth.Hash(name), Grants: []*api.Grant{{Table: "orders", Right: api.Grant_READ}}}
+		w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}))
+	}
+	old := wire.Encode(&wire.CatalogChange{Delta: w.view().Whole(), Last: w.machine.last})
+	createKey("shop")
+	w.do(w.createTable("orders", 2))
+	w.rest()
+	lost := w.view()
+
+	w.space = memkv.New().Space(1)
+	w.machine = Open(w.space, nil, Options{}).(*machine)
+	w.machine.Apply(old)
+	w.term = shard.FirstTermOfEra(2)
+	w.failOver()
+	createKey("reports")
+	w.do(w.createTable("users", 2))
+	if keys := w.view().APIKeys(); len(keys) != 2 || keys[1].Id < keys[0].Id+skipped {
+		t.Errorf("the keys are %v", keys)
+	}
+	if id := w.view().TableNamed("users").Id; id < w.orders().Id+skipped {
+		t.Errorf("the new table has id %d, which the lost changes may have used", id)
+	}
+	if whole := w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: w.view().Version, Era: 99}}}); whole.GetCatalog().Delta.Since != 0 {
+		t.Error("a reader from another era is sent only the changes")
+	}
+	if !w.view().History().Has(0, lost.Version) {
+		t.Error("the era does not go on from the nodes' copy")
+	}
+}
+
+func TestStatusSaysWhenAGiveUpRisksNothing(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.rest()
+	waiting := Heard{}
+	for _, s := range w.view().Shards() {
+		waiting.Reports = append(waiting.Reports, &wire.Report{Shard: s.Id, WaitingFor: []api.NodeID{3}})
+	}
+	safe := func(heard map[api.NodeID]Heard) bool {
+		return slices.ContainsFunc(Status(w.view(), false, heard).Problems, func(p string) bool { return strings.Contains(p, "risks nothing") })
+	}
+	if !safe(map[api.NodeID]Heard{1: waiting, 2: waiting}) {
+		t.Error("two of three are left, and the give-up is not said to be safe")
+	}
+	damaged := waiting
+	damaged.Damage = &api.Damage{Replicas: 1}
+	if safe(map[api.NodeID]Heard{1: waiting, 2: damaged}) || safe(map[api.NodeID]Heard{1: waiting}) {
+		t.Error("a give-up that may lose writes is said to be safe")
+	}
+}
+
+func TestAShardIsFoundedWithALongAbsentNodeDemoted(t *testing.T) {
+	w := newWorld(t, 3)
+	w.nodes[2].stop()
+	w.run(5 * time.Second)
+	w.do(w.createTable("soon", 1))
+	w.run(shard.DefaultAbsentAfter)
+	w.do(w.createTable("late", 1))
+	for name, demoted := range map[string]bool{"soon": false, "late": true} {
+		s := w.view().Shard(w.view().TableNamed(name).Ranges[0].Shard)
+		if (s.AbsentFounder == member(s, 3).Replica) != demoted {
+			t.Errorf("table %s has the shard %v", name, s)
+		}
+	}
+}

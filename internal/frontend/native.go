@@ -9,10 +9,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 )
 
 // serveNative shakes hands with a client that routes by itself, and then serves its session.
 func (s *Server) serveNative(conn *transport.ClientConn) {
+	defer contain.Panic(func(error) {}) // The connection ends.
 	var hello api.NativeHello
 	if conn.ReceiveHandshake(&hello) != nil {
 		return

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 )
 
 // This is as much of HTTP/2 (RFC 9113) as a meter needs. The rest is left to gRPC.
@@ -54,7 +56,8 @@ func (m *meter) Read(into []byte) (int, error) {
 }
 
 // admit returns once gRPC may have the next frame. An error ends the connection.
-func (m *meter) admit(h http2.FrameHeader) error {
+func (m *meter) admit(h http2.FrameHeader) (err error) {
+	defer contain.Panic(contain.As(&err))
 	m.mu.Lock()
 	s := m.streams[h.StreamID]
 	m.mu.Unlock()

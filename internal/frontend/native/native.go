@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -65,8 +66,9 @@ type reader struct {
 	arriving int
 }
 
-// read runs on the node's loop.
-func (r *reader) read() error {
+// read runs on the node's loop. A bug that a message meets here ends only its session.
+func (r *reader) read() (err error) {
+	defer contain.Panic(contain.As(&err))
 	for range messagesPerPoll {
 		if wait := r.takeWait(); wait > 0 {
 			return poller.Pause(wait)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -13,7 +14,8 @@ import (
 const MaxNameBytes = 255
 
 // CheckAlter refuses a change that no catalog would make. The answer is the same at every try, so it need not be logged.
-func CheckAlter(req *api.AlterRequest) error {
+func CheckAlter(req *api.AlterRequest) (err error) {
+	defer contain.Panic(contain.As(&err))
 	switch c := req.GetChange().(type) {
 	case *api.AlterRequest_CreateTable:
 		return CheckTable(c.CreateTable)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -74,7 +75,8 @@ func (x *Index) position(name string) int {
 // is none if an indexed field is absent or null, or the where is unmet. It is an
 // error if the record should have one, but its fields cannot make a key, or if
 // one of those fields is ambiguous. Such a record is unindexable.
-func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
+func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err error) {
+	defer contain.Panic(contain.As(&err))
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
 	for name, v := range doc.All() {
 		for i := range x.names {
@@ -202,8 +204,9 @@ func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, so
 
 // Value checks and encodes a document that has the partition fields and no
 // others. The keys of all matching entries begin with the result.
-func (x *Index) Value(match record.Doc) ([]byte, error) {
-	match, err := flatten(match, x.def.Partition)
+func (x *Index) Value(match record.Doc) (_ []byte, err error) {
+	defer contain.Panic(contain.As(&err))
+	match, err = flatten(match, x.def.Partition)
 	if err != nil {
 		return nil, within("match", err)
 	}

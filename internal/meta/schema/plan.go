@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -46,7 +47,8 @@ type Plan struct {
 }
 
 // Plan checks a query, but for its tokens.
-func (x *Index) Plan(q *api.QueryRequest) (*Plan, error) {
+func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
+	defer contain.Panic(contain.As(&err))
 	value, err := x.Value(q.GetMatch())
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -31,7 +32,8 @@ func Key(table *api.Table, doc record.Doc) ([]byte, error) {
 }
 
 // ExactKey checks and encodes a document that has the key fields and no others.
-func ExactKey(table *api.Table, key record.Doc) ([]byte, error) {
+func ExactKey(table *api.Table, key record.Doc) (_ []byte, err error) {
+	defer contain.Panic(contain.As(&err))
 	if err := checkOnly(table.Key, key); err != nil {
 		return nil, within("key", err)
 	}
@@ -75,7 +77,8 @@ func appendValue(dst []byte, v record.Value, foldCase bool) ([]byte, error) {
 
 // WriteKey checks all of a write that does not depend on the stored record,
 // and returns the encoded key that it is for.
-func WriteKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
+func WriteKey(table *api.Table, w *api.WriteRequest) (_ []byte, err error) {
+	defer contain.Panic(contain.As(&err))
 	if err := CheckWrite(w); err != nil {
 		return nil, err
 	}
@@ -90,7 +93,8 @@ func WriteKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
 }
 
 // CheckWrite refuses a write that no table would take.
-func CheckWrite(w *api.WriteRequest) error {
+func CheckWrite(w *api.WriteRequest) (err error) {
+	defer contain.Panic(contain.As(&err))
 	switch {
 	case w == nil:
 		return invalid("the write is empty")

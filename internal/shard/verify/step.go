@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -171,7 +172,10 @@ func eachGroup(ctx context.Context, entries []*wire.Digest, shardOf func(*wire.D
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(fanOut)
 	for shard, group := range groups {
-		calls.Go(func() error { return do(ctx, shard, group) })
+		calls.Go(func() (err error) {
+			defer contain.Panic(contain.As(&err))
+			return do(ctx, shard, group)
+		})
 	}
 	return calls.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 )
 
 // maxTokenBytes bounds the time that a query's tokens take on the lane. A token for every shard of the largest table has about 50 KB.
@@ -24,7 +25,8 @@ type plan struct {
 	pageBytes, roundBytes int
 }
 
-func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (plan, *api.Error) {
+func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ plan, refusal *api.Error) {
+	defer contain.Panic(func(bug error) { refusal = shard.AsError(bug) })
 	checked, err := s.Schema.Plan(q)
 	if err != nil {
 		return plan{}, shard.AsError(err)

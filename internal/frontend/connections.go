@@ -20,7 +20,7 @@ const (
 	sweepInterval = 250 * time.Millisecond
 )
 
-// connectionLimits leaves a quarter of the files for the storage, which stops the node if it cannot open one.
+// connectionLimits leaves about a fifth of the files for the storage, which stops the node if it cannot open one.
 func connectionLimits(cfg Config) ingress.Limits {
 	fit := memory.Connections(cfg.MemoryBytes) / ingress.ConnBytes
 	allowed := ingress.Limits{

@@ -37,6 +37,9 @@ const (
 	MaxMessageBytes = 8 << 20
 )
 
+// NewPool returns a pool of memory in which some hundred greedy accounts still leave room for another's ordinary calls.
+func NewPool(bytes int) *quota.Pool { return quota.NewPool(bytes).WithSpare(bytes / 2) }
+
 // AtShard returns the memory that a request of some size holds until its shard has answered. The shard makes one copy: a command, or a plan.
 func AtShard(size, fields int) int { return RequestBytes + 2*size + fields*fieldBytes }
 

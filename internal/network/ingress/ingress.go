@@ -28,6 +28,8 @@ const (
 	StrangerBytes = 256 << 10
 	// ConnBytes is about what an idle connection takes, with its buffers and goroutines.
 	ConnBytes = 32 << 10
+	// So many times fewer connections again may be admitted for accounts that have very few.
+	spareDivisor = 8
 	// maxTurn is longer than a handshake takes to compute.
 	maxTurn = 2 * time.Millisecond
 )
@@ -55,7 +57,7 @@ type Registry struct {
 
 // NewRegistry returns a registry with no connections.
 func NewRegistry(limits Limits) *Registry {
-	return &Registry{limits: limits, places: quota.NewPool(limits.Admitted), valid: map[*Conn]func() bool{}}
+	return &Registry{limits: limits, places: quota.NewPool(limits.Admitted).WithSpare(limits.Admitted / spareDivisor), valid: map[*Conn]func() bool{}}
 }
 
 // Admitted returns how many connections count against accounts.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // pipes is a listener of connections in memory, from any address.
@@ -119,5 +121,17 @@ func TestAnAccountHasItsShareOfConnectionsWhileItIsValid(t *testing.T) {
 	r.CloseInvalid()
 	if open(greedy[0]) || !open(other) || r.Admitted() != 1 {
 		t.Errorf("%d are left", r.Admitted())
+	}
+}
+
+func TestAccountsThatTakeAllTheyCanInTurnLeaveAConnectionForAnother(t *testing.T) {
+	places := NewRegistry(Limits{Admitted: 2048}).places
+	for key := range uint32(64) {
+		held := new(places.For(quota.OfKey(key + 1)))
+		if !held.Grow(1) {
+			t.Fatalf("%d keys leave no connection", key)
+		}
+		for held.Grow(1) {
+		}
 	}
 }

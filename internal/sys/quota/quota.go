@@ -4,6 +4,8 @@
 // There is one rule, the dynamic threshold that switches use for their buffers: an account
 // may hold at most three times what is still free. So one account alone gets three quarters,
 // k greedy ones leave 1/(3k+1) free, and most of that is there for the next to come.
+// But those that come in turn and keep what they have leave only 1/4^k. So a pool may have a spare
+// beyond its capacity, for accounts that hold little: each may have a 64th of what is free with that.
 // Nothing is set aside or configured for an account, and one that holds nothing costs nothing.
 package quota
 
@@ -21,6 +23,8 @@ const (
 	threshold = 3
 	// and so many with what cannot be refused.
 	overdraftThreshold = 7
+	// Whatever the others hold, an account may hold what is free with the spare, divided by this.
+	spareDivisor = 64
 	// An account is light if it holds less than the mean, divided by this.
 	lightDivisor = 4
 )
@@ -66,7 +70,7 @@ func Most(free int) int { return max(free, 0) * threshold / (threshold + 1) }
 
 // Pool is one resource. It is safe for concurrent use. A nil Pool has no end.
 type Pool struct {
-	capacity int
+	capacity, spare int
 
 	mu   sync.Mutex
 	used int
@@ -75,6 +79,17 @@ type Pool struct {
 
 // NewPool returns a pool of which nothing is held.
 func NewPool(capacity int) *Pool { return &Pool{capacity: capacity, held: map[Account]int{}} }
+
+// WithSpare lets a new pool's small accounts go so much beyond its capacity together.
+func (p *Pool) WithSpare(spare int) *Pool {
+	p.spare = spare
+	return p
+}
+
+// spares reports whether an account is small enough to take n more from the spare.
+func (p *Pool) spares(a Account, n int) bool {
+	return p.spare > 0 && (p.held[a]+n)*spareDivisor <= p.capacity+p.spare-p.used
+}
 
 // Used returns what all accounts hold together.
 func (p *Pool) Used() int {
@@ -116,7 +131,7 @@ func (r *Reservation) Grow(n int) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fits := !r.released && Fits(p.held[r.account], n, p.capacity-p.used)
+	fits := !r.released && (Fits(p.held[r.account], n, p.capacity-p.used) || p.spares(r.account, n))
 	if fits {
 		r.add(n)
 	}
@@ -133,7 +148,7 @@ func (r *Reservation) Overdraw(n int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r.add(n)
-	return p.held[r.account] <= overdraftThreshold*(p.capacity-p.used)
+	return p.held[r.account] <= overdraftThreshold*(p.capacity-p.used) || p.spares(r.account, 0)
 }
 
 // Shrink gives back n of what was taken.

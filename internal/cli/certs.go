@@ -162,7 +162,7 @@ The serial numbers are shown by "ledgerline certs list".`,
 		return r.show(reply, func() {
 			r.say("Revoked on %d nodes.", reply.NodesTold)
 			if len(reply.Unreached) > 0 {
-				r.say("Not reached: %s. Each gets the list once it reaches another node.", list(reply.Unreached))
+				r.say("Not reached: %s. Each accepts the certificate until it reaches a node that has the list.", list(reply.Unreached))
 			}
 		})
 	})

@@ -2,11 +2,14 @@ package frontend
 
 import (
 	"context"
+	"crypto/x509"
+	"math/big"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -59,5 +62,20 @@ func TestAdministrativeCallsNameTheirAccountAndEndWithTheirCaller(t *testing.T) 
 		eventually(t, method+" to be abandoned", call.client.Abandoned)
 		call.done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled")})
 		awaitNothingHeld(t, s)
+	}
+}
+
+func TestAChangeNamesItsCertificateToTheCatalog(t *testing.T) {
+	s, _ := startServer(t)
+	host := &callingHost{calls: make(chan heldCall, 1)}
+	s.Attach(Backend{Host: host})
+	ctx := context.WithValue(s.withCaller(t.Context(), certs.Admin, ""), originKey{}, origin{certificate: &x509.Certificate{SerialNumber: big.NewInt(0xabc)}})
+	go func() {
+		_, _ = admin{Server: s}.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: "t"}})
+	}()
+	call := <-host.calls
+	call.done(&wire.Reply{})
+	if got := call.req.GetCatalog().Certificate; got != "abc" {
+		t.Errorf("it names %q", got)
 	}
 }

@@ -97,6 +97,9 @@ func (t *trust) isRevoked(cert *x509.Certificate) bool {
 	return len(serials) > 0 && serials[Serial(cert)]
 }
 
+// Revoked reports whether the certificate with a serial number is on a revocation list.
+func (t *trust) Revoked(serial string) bool { return t.revoked.Load().serials[serial] }
+
 // Lists returns the revocation lists, in PEM.
 func (t *trust) Lists() (text []byte) {
 	for _, list := range t.revoked.Load().lists {

@@ -4,6 +4,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // maxAPIKeys is a bound because every node keeps them all.
@@ -37,6 +39,21 @@ func (l *leader) revokeAPIKey(e *edit, name string) *api.Error {
 	e.apiKeys[key.Id] = nil
 	l.term.Log().Info("API key revoked", "name", name)
 	return nil
+}
+
+// refuseRevoked judges a change's credentials again as it is decided. The node that let it in may have been cut off, or
+// the change may have waited, and one change is enough for a thief to make a key of its own.
+func (l *leader) refuseRevoked(r *shard.Request) bool {
+	serial, revoked := r.GetCatalog().GetCertificate(), l.machine.options.Revoked
+	switch {
+	case quota.Account(r.Account).IsKey() && l.ahead.APIKey(uint32(r.Account)) == nil:
+		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "this API key has been revoked"))
+	case serial != "" && revoked != nil && revoked(serial):
+		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "certificate %s has been revoked", serial))
+	default:
+		return false
+	}
+	return true
 }
 
 // unfinishedRevocation returns nil once no node can accept a key that a version

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // silent is a catalog that answers nobody.
@@ -42,4 +43,36 @@ func TestRebootedNodesDoNotVouchForEachOthersKeys(t *testing.T) {
 		}
 		return restored[0].keysConfirmed && restored[1].keysConfirmed
 	})
+}
+
+func TestTheCatalogMakesNoChangeForRevokedCredentials(t *testing.T) {
+	w := newWorld(t, 3)
+	w.machine.options.Revoked = func(serial string) bool { return serial == "bad" }
+	create := func(name string) *wire.CatalogRequest {
+		key := &api.APIKey{Name: name, Hash: auth.Hash(name), Grants: []*api.Grant{{Table: "*", Right: api.Grant_ADMIN}}}
+		return w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}})
+	}
+	w.do(create("stolen"))
+	stolen := uint64(apiKeyNamed(w.view(), "stolen").Id)
+	// The requests come as from a node that has not heard of any revocation.
+	ask := func(account uint64, req *wire.CatalogRequest) *api.Error {
+		var reply *wire.Reply
+		request := &wire.Request{Account: account, Op: &wire.Request_Catalog{Catalog: req}}
+		w.leader.Serve(shard.NewRequest(request, shard.Address{}, w.now+time.Minute, func(r *wire.Reply) { reply = r }))
+		w.until("a reply", func() bool { return reply != nil })
+		return reply.Error
+	}
+	revoke := w.request(&api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "stolen"}})
+	w.must(ask(stolen, revoke))
+	w.must(ask(stolen, revoke)) // A repeated try gets its outcome.
+	w.refused(ask(stolen, create("successor")), api.Error_UNAUTHENTICATED)
+
+	byCertificate := create("successor")
+	byCertificate.Certificate = "bad"
+	w.refused(ask(0, byCertificate), api.Error_UNAUTHENTICATED)
+	if len(w.view().APIKeys()) > 0 {
+		t.Fatal("the thief has a key")
+	}
+	byCertificate.Certificate = "good"
+	w.must(ask(0, byCertificate))
 }

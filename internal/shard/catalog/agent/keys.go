@@ -14,7 +14,6 @@ import (
 type keyDoubt struct {
 	// vouched is the version of such a view, or 0.
 	vouched uint64
-	calling bool
 	askAt   time.Duration
 	asked   int
 }
@@ -27,27 +26,12 @@ func (a *agent) confirmKeys() {
 		a.env.ConfirmKeys()
 	case a.env.Now() >= d.askAt:
 		d.askAt = a.env.Now() + retryAfter
-		a.askCatalogForKeys()
 		// The catalog has a start, since a node's answer is its whole view.
 		if nodes := a.env.View().Nodes(); d.asked > 0 {
 			a.tell(nodes[(int(a.Node.Id)+d.asked)%len(nodes)].Id, &wire.CatalogRequest{Op: &wire.CatalogRequest_DoubtKeys{DoubtKeys: a.Run}})
 		}
 		d.asked++
 	}
-}
-
-// askCatalogForKeys reads, because a leader that has been deposed still answers heartbeats.
-func (a *agent) askCatalogForKeys() {
-	if a.keys.calling {
-		return
-	}
-	a.keys.calling = true
-	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: a.readRequest()}}, beatTimeout, func(reply *wire.Reply) {
-		a.keys.calling = false
-		if delta := reply.GetCatalog().GetDelta(); delta != nil {
-			a.takeKeys(delta)
-		}
-	})
 }
 
 // vouchForKeys leaves out a node that is being drained, for which a revocation does not wait once it is silent.
@@ -65,8 +49,7 @@ func (a *agent) hearKeysVouched(vouched *wire.KeysVouched) {
 }
 
 func (a *agent) takeKeys(delta *api.Delta) {
-	a.learn(delta)
-	if a.keys.vouched == 0 && a.env.View().Version >= delta.Version {
+	if a.learn(delta); a.keys.vouched == 0 && a.has(delta) {
 		a.keys.vouched = delta.Version
 	}
 }

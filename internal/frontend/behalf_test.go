@@ -74,7 +74,9 @@ func TestAChangeNamesItsCertificateToTheCatalog(t *testing.T) {
 		_, _ = admin{Server: s}.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: "t"}})
 	}()
 	call := <-host.calls
-	call.done(&wire.Reply{})
+	for call.done(&wire.Reply{}); call.req.GetCatalog().GetAlter() == nil; call.done(&wire.Reply{}) {
+		call = <-host.calls
+	}
 	if got := call.req.GetCatalog().Certificate; got != "abc" {
 		t.Errorf("it names %q", got)
 	}

@@ -52,5 +52,5 @@ It could have been a table in the catalog, and so replicated. But strangers coul
 A change is synced before it is attempted, so a crash cannot hide it. If the disk is full the change goes on, since dropping a table is the way out of that.
 The usual library for rotating logs cannot sync, so the rotation is our own dozen lines.
 
-A bound on size lets an attacker push the evidence out, so refusals, changes to schemas and changes to the cluster each have their own files. An admin of one table can still push out other
-changes to schemas. In a flood of 66,588 guessed keys in 21 s, the file of refusals reached 4,853 bytes.
+A bound on size lets an attacker push the evidence out, so refusals, changes to schemas and changes to the cluster each have their own files. Older changes to schemas are
+[kept by caller](bug-audit-entries-pushed-out.md). In a flood of 66,588 guessed keys in 21 s, the file of refusals reached 4,853 bytes.

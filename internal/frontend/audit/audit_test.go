@@ -105,3 +105,25 @@ func TestWhatTheDiskRefusesGoesToTheProcessLog(t *testing.T) {
 		t.Errorf("it counts %d, and logs %s", unwritten, &process)
 	}
 }
+
+func TestOneCallersChangesDoNotPushOutAnothers(t *testing.T) {
+	l := New(t.TempDir(), "n1", slog.Default())
+	l.Note(Schemas, &api.AuditEntry{Caller: "key shop", Action: "drop_table"})
+	began := Stamp(time.Now().Add(time.Second))
+	flood := make([]*api.AuditEntry, 100)
+	for i := range flood {
+		flood[i] = &api.AuditEntry{Time: began, Caller: "key tenant", Detail: strings.Repeat("x", maxFileBytes/190)}
+	}
+	for range filesPerTopic + 2 { // Each batch begins a file.
+		l.write(Schemas, flood...)
+	}
+	if entries := read(t, l, &api.AuditRequest{Before: began}); len(entries) != 1 || entries[0].Action != "drop_table" {
+		t.Errorf("before the flood it has %d entries", len(entries))
+	}
+	files, _ := filepath.Glob(filepath.Join(l.dir, "*"))
+	for _, file := range files {
+		if info, err := os.Stat(file); err != nil || info.Size() > maxFileBytes || len(files) > filesPerTopic {
+			t.Errorf("%s is too large, or one of too many: %v", file, files)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,8 +38,7 @@ func (l *Log) path(topic Topic, age int) string {
 func (l *Log) write(topic Topic, entries ...*api.AuditEntry) {
 	var lines []byte
 	for _, entry := range entries {
-		line, _ := json.Marshal(entry) // Strings and numbers cannot fail.
-		lines = append(append(lines, line...), '\n')
+		lines = appendLine(lines, entry)
 	}
 	l.files.Lock()
 	defer l.files.Unlock()
@@ -56,12 +56,63 @@ func (l *Log) makeRoom(topic Topic, size int) error {
 	if info.Size()+int64(size) < maxFileBytes {
 		return nil
 	}
+	if topic == Schemas {
+		if err := l.keep(topic); err != nil { // The disk may be full, and then the oldest file has to go.
+			l.process.Warn("the oldest changes to schemas are dropped from the audit log whole", "error", err)
+		}
+	}
 	for age := filesPerTopic - 1; age > 0; age-- {
 		if err := os.Rename(l.path(topic, age-1), l.path(topic, age)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
+}
+
+// keep merges the oldest file, which is about to go, into the next. The callers who have most there make room.
+// Otherwise the admin of one table could push out the record of what was done to every other.
+func (l *Log) keep(topic Topic) error {
+	oldest, kept := l.path(topic, filesPerTopic-1), l.path(topic, filesPerTopic-2)
+	lines, sizes, total := map[string][][]byte{}, map[string]int{}, 0
+	for _, path := range []string{oldest, kept} {
+		err := scan(path, func(entry *api.AuditEntry) {
+			line := appendLine(nil, entry)
+			lines[entry.Caller] = append(lines[entry.Caller], line)
+			sizes[entry.Caller] += len(line)
+			total += len(line)
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if total == 0 {
+		return nil
+	}
+	// The smallest callers go first, and each gets at most an equal share of the room that is left.
+	callers := slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return cmp.Compare(sizes[a], sizes[b]) })
+	var text []byte
+	for i, caller := range callers {
+		size, share := sizes[caller], (maxFileBytes-len(text))/(len(callers)-i)
+		for _, line := range lines[caller] {
+			if size <= share {
+				text = append(text, line...)
+			} else {
+				size -= len(line)
+			}
+		}
+	}
+	draft := kept + ".new"
+	_ = os.Remove(draft) // A crash may have left one.
+	if err := appendLines(draft, text); err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	return os.Rename(draft, kept)
+}
+
+func appendLine(lines []byte, entry *api.AuditEntry) []byte {
+	line, _ := json.Marshal(entry) // Strings and numbers cannot fail.
+	return append(append(lines, line...), '\n')
 }
 
 // appendLines opens the file each time, so a tool that ships logs may move it away.

@@ -102,9 +102,11 @@ func (s *scenario) including(indexes int) (last build) {
 	return last
 }
 
-func large(id string, at int) *api.WriteRequest {
+func large(id string, at int) *api.WriteRequest { return withBody(id, at, 409_000) }
+
+func withBody(id string, at, bytes int) *api.WriteRequest {
 	w := putOf(id, `"merchant":1,"at":%d`, at)
-	w.Fields = record.Doc(w.Fields).With("body", record.Text(strings.Repeat("x", 409_000)))
+	w.Fields = record.Doc(w.Fields).With("body", record.Text(strings.Repeat("x", bytes)))
 	return w
 }
 

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 )
 
 func (s *scenario) putBody(id string, at, bytes int) *call {
-	return s.put(id, `"merchant":1,"at":%d,"body":%q`, at, strings.Repeat("x", bytes))
+	return s.write(id, withBody(id, at, bytes))
 }
 
 // trickle lets one of some steps be taken in each interval, as a slow link or disk would.
